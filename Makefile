@@ -17,7 +17,7 @@ VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
 
-.PHONY: help verify verify-secure test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients test-known-bugs lint generate install dist clean
+.PHONY: help verify verify-secure test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients test-known-bugs lint format generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -71,6 +71,9 @@ lint: $(TOOLS)/golangci-lint $(VENV)/installed ## Check the references of the do
 	cd test/clients/go && $(TOOLS)/golangci-lint run ./...
 	$(VENV)/bin/ruff check .
 	$(VENV)/bin/mypy --ignore-missing-imports --disallow-untyped-defs $$(git ls-files '*.py' ':!test/knownbugs/cases')
+
+format: $(TOOLS)/golangci-lint ## Format the Go code; repeat it if lint still reports a long line.
+	$(TOOLS)/golangci-lint fmt
 
 generate: $(TOOLS)/buf ## Regenerate the protobuf code and the SIMD kernels.
 	PATH="$(TOOLS):$$PATH" buf generate

@@ -27,9 +27,19 @@ func main() {
 	}
 	root.PersistentFlags().String("dir", "segue-cluster", "the cluster's directory")
 	root.AddCommand(
-		newUpCommand(), newDownCommand(), newUpgradeCommand(), newRollbackCommand(), newNodeCommand(), newStoreCommand(), newBenchCommand(),
+		newUpCommand(),
+		newDownCommand(),
+		newUpgradeCommand(),
+		newRollbackCommand(),
+		newNodeCommand(),
+		newStoreCommand(),
+		newBenchCommand(),
 		newVerifyCommand(),
-		newServeStoreCommand(), newServeStoreRouterCommand(), newServeEtcdCommand(), newServeBalancerCommand(), newServeRelayCommand(),
+		newServeStoreCommand(),
+		newServeStoreRouterCommand(),
+		newServeEtcdCommand(),
+		newServeBalancerCommand(),
+		newServeRelayCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// A second signal ends the process at once.

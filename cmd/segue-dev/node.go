@@ -22,12 +22,19 @@ func newNodeCommand() *cobra.Command {
 	}
 	var options localcluster.NodeOptions
 	command.PersistentFlags().Uint32Var(&options.Generation, "generation", 0, "add, restart: the generation to run")
-	command.PersistentFlags().BoolVar(&options.Wipe, "wipe", false, "restart, stop, kill: delete the node's cache, or etcd's data")
+	command.PersistentFlags().
+		BoolVar(&options.Wipe, "wipe", false, "restart, stop, kill: delete the node's cache, or etcd's data")
 	addAction := func(use, summary string, action func(*localcluster.Cluster, context.Context, string) error) *cobra.Command {
 		subcommand := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
-		command.AddCommand(setClusterAction(subcommand, time.Minute, func(ctx context.Context, cluster *localcluster.Cluster, arguments []string) error {
-			return action(cluster, ctx, arguments[0])
-		}))
+		command.AddCommand(
+			setClusterAction(
+				subcommand,
+				time.Minute,
+				func(ctx context.Context, cluster *localcluster.Cluster, arguments []string) error {
+					return action(cluster, ctx, arguments[0])
+				},
+			),
+		)
 		return subcommand
 	}
 	addStopAction := func(use, summary string, stop func(*localcluster.Cluster, context.Context, string) error) {
@@ -38,41 +45,72 @@ func newNodeCommand() *cobra.Command {
 			return cluster.WipeNode(id)
 		})
 	}
-	addAction("add ROLE", "Start a new node and print its ID", func(cluster *localcluster.Cluster, ctx context.Context, role string) error {
-		if err := cluster.CheckUp(); err != nil {
-			return err
-		}
-		id, err := cluster.AddNode(ctx, role, options)
-		if err == nil {
-			fmt.Println(id)
-		}
-		return err
-	})
-	addAction("restart ID", "Drain the node if it runs, and start it", func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
-		if node, err := cluster.GetNode(id); err == nil && !node.IsService() {
+	addAction(
+		"add ROLE",
+		"Start a new node and print its ID",
+		func(cluster *localcluster.Cluster, ctx context.Context, role string) error {
 			if err := cluster.CheckUp(); err != nil {
 				return err
 			}
-		}
-		return cluster.RestartNode(ctx, id, options)
-	})
+			id, err := cluster.AddNode(ctx, role, options)
+			if err == nil {
+				fmt.Println(id)
+			}
+			return err
+		},
+	)
+	addAction(
+		"restart ID",
+		"Drain the node if it runs, and start it",
+		func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
+			if node, err := cluster.GetNode(id); err == nil && !node.IsService() {
+				if err := cluster.CheckUp(); err != nil {
+					return err
+				}
+			}
+			return cluster.RestartNode(ctx, id, options)
+		},
+	)
 	addStopAction("stop ID", "Drain the node and stop it", (*localcluster.Cluster).StopNode)
 	addStopAction("kill ID", "Send SIGKILL", (*localcluster.Cluster).KillNode)
 	addAction("remove ID", "Kill the node and forget it", (*localcluster.Cluster).RemoveNode)
-	addAction("pause ID", "Send SIGSTOP", func(cluster *localcluster.Cluster, _ context.Context, id string) error { return cluster.PauseNode(id) })
-	addAction("resume ID", "Send SIGCONT", func(cluster *localcluster.Cluster, _ context.Context, id string) error { return cluster.ResumeNode(id) })
+	addAction(
+		"pause ID",
+		"Send SIGSTOP",
+		func(cluster *localcluster.Cluster, _ context.Context, id string) error { return cluster.PauseNode(id) },
+	)
+	addAction(
+		"resume ID",
+		"Send SIGCONT",
+		func(cluster *localcluster.Cluster, _ context.Context, id string) error { return cluster.ResumeNode(id) },
+	)
 	var direction string
-	addAction("partition ID", "Stall the node's connections with peers, etcd and the store", func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
-		partition, known := map[string]emulator.Partition{"both": {Inbound: true, Outbound: true}, "inbound": {Inbound: true}, "outbound": {Outbound: true}}[direction]
-		if !known {
-			return fmt.Errorf("--direction is %q, expected both, inbound or outbound", direction)
-		}
-		return cluster.PartitionNode(ctx, id, partition)
-	}).Flags().StringVar(&direction, "direction", "both", "the connections that stall: both, inbound or outbound")
-	addAction("heal ID", "End the node's partition", func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
-		return cluster.PartitionNode(ctx, id, emulator.Partition{})
-	})
-	command.AddCommand(setClusterAction(&cobra.Command{Use: "list", Short: "List the processes", Args: cobra.NoArgs}, time.Minute, listNodes))
+	addAction(
+		"partition ID",
+		"Stall the node's connections with peers, etcd and the store",
+		func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
+			partition, known := map[string]emulator.Partition{"both": {Inbound: true, Outbound: true}, "inbound": {Inbound: true}, "outbound": {Outbound: true}}[direction]
+			if !known {
+				return fmt.Errorf("--direction is %q, expected both, inbound or outbound", direction)
+			}
+			return cluster.PartitionNode(ctx, id, partition)
+		},
+	).Flags().
+		StringVar(&direction, "direction", "both", "the connections that stall: both, inbound or outbound")
+	addAction(
+		"heal ID",
+		"End the node's partition",
+		func(cluster *localcluster.Cluster, ctx context.Context, id string) error {
+			return cluster.PartitionNode(ctx, id, emulator.Partition{})
+		},
+	)
+	command.AddCommand(
+		setClusterAction(
+			&cobra.Command{Use: "list", Short: "List the processes", Args: cobra.NoArgs},
+			time.Minute,
+			listNodes,
+		),
+	)
 	return command
 }
 
@@ -84,7 +122,16 @@ func listNodes(_ context.Context, cluster *localcluster.Cluster, _ []string) err
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tGENERATION\tPID\tRUNNING\tADDRESS\tHTTP")
 	for _, node := range state.ListAll() {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%t\t%s\t%s\n", node.ID, node.Generation, node.PID, node.IsRunning(), node.Address, node.HTTPAddress)
+		fmt.Fprintf(
+			table,
+			"%s\t%d\t%d\t%t\t%s\t%s\n",
+			node.ID,
+			node.Generation,
+			node.PID,
+			node.IsRunning(),
+			node.Address,
+			node.HTTPAddress,
+		)
 	}
 	return table.Flush()
 }

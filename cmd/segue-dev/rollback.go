@@ -7,7 +7,11 @@ import (
 )
 
 func newRollbackCommand() *cobra.Command {
-	command := &cobra.Command{Use: "rollback", Short: "Return the cluster to generation 1, unless the gate is committed", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "rollback",
+		Short: "Return the cluster to generation 1, unless the gate is committed",
+		Args:  cobra.NoArgs,
+	}
 	setRolloutAction(command, (*localcluster.Cluster).Rollback)
 	return command
 }

@@ -17,8 +17,16 @@ import (
 )
 
 // newServeCommand returns a hidden command that runs one service in the foreground.
-func newServeCommand(service, defaultAddress string, run func(command *cobra.Command, listenAddress string) error) *cobra.Command {
-	command := &cobra.Command{Use: "serve-" + service, Short: "Run the " + service + " in the foreground", Hidden: true, Args: cobra.NoArgs}
+func newServeCommand(
+	service, defaultAddress string,
+	run func(command *cobra.Command, listenAddress string) error,
+) *cobra.Command {
+	command := &cobra.Command{
+		Use:    "serve-" + service,
+		Short:  "Run the " + service + " in the foreground",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+	}
 	listenAddress := command.Flags().String("listen", defaultAddress, "HOST:PORT to listen on")
 	command.RunE = func(command *cobra.Command, _ []string) error { return run(command, *listenAddress) }
 	return command
@@ -27,16 +35,20 @@ func newServeCommand(service, defaultAddress string, run func(command *cobra.Com
 func newServeStoreCommand() *cobra.Command {
 	var config emulator.StoreConfig
 	var conditions string
-	command := newServeCommand(localcluster.ServiceStore, "127.0.0.1:9000", func(command *cobra.Command, listenAddress string) error {
-		config.ListenAddress, config.Directory = listenAddress, getDirectory(command)
-		if err := json.Unmarshal([]byte(conditions), &config.Conditions); err != nil {
-			return fmt.Errorf("--conditions: %w", err)
-		}
-		// The store has a few MiB of live data, and would collect garbage many times a second.
-		debug.SetGCPercent(400)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 8))
-		return emulator.RunStore(command.Context(), config)
-	})
+	command := newServeCommand(
+		localcluster.ServiceStore,
+		"127.0.0.1:9000",
+		func(command *cobra.Command, listenAddress string) error {
+			config.ListenAddress, config.Directory = listenAddress, getDirectory(command)
+			if err := json.Unmarshal([]byte(conditions), &config.Conditions); err != nil {
+				return fmt.Errorf("--conditions: %w", err)
+			}
+			// The store has a few MiB of live data, and would collect garbage many times a second.
+			debug.SetGCPercent(400)
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 8))
+			return emulator.RunStore(command.Context(), config)
+		},
+	)
 	command.Flags().StringVar(&config.Bucket, "bucket", "segue", "the bucket to create")
 	command.Flags().StringVar(&config.AccessKey, "access-key", "", "the access key to accept")
 	command.Flags().StringVar(&config.SecretKey, "secret-key", "", "the secret key to accept")
@@ -46,56 +58,74 @@ func newServeStoreCommand() *cobra.Command {
 
 func newServeStoreRouterCommand() *cobra.Command {
 	var storeAddresses []string
-	command := newServeCommand("store-router", "127.0.0.1:9000", func(command *cobra.Command, listenAddress string) error {
-		listener, err := net.Listen("tcp", listenAddress)
-		if err != nil {
-			return err
-		}
-		// The router shares its machine with a server, and must leave it the other cores.
-		runtime.GOMAXPROCS(1)
-		return emulator.RunStoreRouter(command.Context(), listener, storeAddresses)
-	})
-	command.Flags().StringSliceVar(&storeAddresses, "stores", nil, "HOST:PORT of each store, in the same order for every router")
+	command := newServeCommand(
+		"store-router",
+		"127.0.0.1:9000",
+		func(command *cobra.Command, listenAddress string) error {
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return err
+			}
+			// The router shares its machine with a server, and must leave it the other cores.
+			runtime.GOMAXPROCS(1)
+			return emulator.RunStoreRouter(command.Context(), listener, storeAddresses)
+		},
+	)
+	command.Flags().
+		StringSliceVar(&storeAddresses, "stores", nil, "HOST:PORT of each store, in the same order for every router")
 	return command
 }
 
 func newServeEtcdCommand() *cobra.Command {
 	var config emulator.EtcdConfig
-	command := newServeCommand(localcluster.ServiceEtcd, "127.0.0.1:2379", func(command *cobra.Command, listenAddress string) error {
-		config.ListenAddress, config.Directory = listenAddress, getDirectory(command)
-		return emulator.RunEtcd(command.Context(), config)
-	})
+	command := newServeCommand(
+		localcluster.ServiceEtcd,
+		"127.0.0.1:2379",
+		func(command *cobra.Command, listenAddress string) error {
+			config.ListenAddress, config.Directory = listenAddress, getDirectory(command)
+			return emulator.RunEtcd(command.Context(), config)
+		},
+	)
 	command.Flags().StringVar(&config.PeerAddress, "peer-listen", "127.0.0.1:2380", "HOST:PORT of etcd's peer listener")
 	return command
 }
 
 func newServeRelayCommand() *cobra.Command {
-	return newServeCommand(localcluster.ServiceRelay, "127.0.0.1:19534", func(command *cobra.Command, listenAddress string) error {
-		listener, err := net.Listen("tcp", listenAddress)
-		if err != nil {
-			return err
-		}
-		return emulator.RunRelay(command.Context(), listener)
-	})
+	return newServeCommand(
+		localcluster.ServiceRelay,
+		"127.0.0.1:19534",
+		func(command *cobra.Command, listenAddress string) error {
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return err
+			}
+			return emulator.RunRelay(command.Context(), listener)
+		},
+	)
 }
 
 func newServeBalancerCommand() *cobra.Command {
 	var proxies []string
-	command := newServeCommand(localcluster.ServiceBalancer, "127.0.0.1:19530", func(command *cobra.Command, listenAddress string) error {
-		listBackends, err := newBackendLister(proxies, getDirectory(command))
-		if err != nil {
-			return err
-		}
-		listener, err := net.Listen("tcp", listenAddress)
-		if err != nil {
-			return err
-		}
-		// With a second processor, the runtime wakes a second thread for each message.
-		runtime.GOMAXPROCS(1)
-		emulator.RunBalancer(command.Context(), listener, listBackends)
-		return nil
-	})
-	command.Flags().StringArrayVar(&proxies, "proxy", nil, "PUBLIC_ADDRESS=HTTP_ADDRESS of a proxy (repeatable; default: the proxies in --dir)")
+	command := newServeCommand(
+		localcluster.ServiceBalancer,
+		"127.0.0.1:19530",
+		func(command *cobra.Command, listenAddress string) error {
+			listBackends, err := newBackendLister(proxies, getDirectory(command))
+			if err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return err
+			}
+			// With a second processor, the runtime wakes a second thread for each message.
+			runtime.GOMAXPROCS(1)
+			emulator.RunBalancer(command.Context(), listener, listBackends)
+			return nil
+		},
+	)
+	command.Flags().
+		StringArrayVar(&proxies, "proxy", nil, "PUBLIC_ADDRESS=HTTP_ADDRESS of a proxy (repeatable; default: the proxies in --dir)")
 	return command
 }
 
@@ -122,7 +152,10 @@ func newBackendLister(proxies []string, directory string) (func() []emulator.Bac
 		if state, err := cluster.ReadState(); err == nil {
 			previous, backends = current, nil
 			for _, proxy := range state.ListRole(localcluster.RoleProxy) {
-				backends = append(backends, emulator.Backend{Address: proxy.PublicAddress, HTTPAddress: proxy.HTTPAddress})
+				backends = append(
+					backends,
+					emulator.Backend{Address: proxy.PublicAddress, HTTPAddress: proxy.HTTPAddress},
+				)
 			}
 		}
 		return backends

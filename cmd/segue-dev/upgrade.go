@@ -12,19 +12,32 @@ import (
 )
 
 func newUpgradeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "upgrade", Short: "Upgrade the cluster to generation 2 while it serves", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Upgrade the cluster to generation 2 while it serves",
+		Args:  cobra.NoArgs,
+	}
 	options := setRolloutAction(command, (*localcluster.Cluster).Upgrade)
-	command.Flags().StringVar((*string)(&options.Until), "until", string(localcluster.StageConverted), "the last stage: restarted, finalized or converted")
+	command.Flags().
+		StringVar((*string)(&options.Until), "until", string(localcluster.StageConverted), "the last stage: restarted, finalized or converted")
 	return command
 }
 
 func addRolloutFlags(flags *pflag.FlagSet, options *localcluster.UpgradeOptions) {
-	flags.BoolVar(&options.OneAtATime, "one-at-a-time", options.OneAtATime, "restart one node at a time instead of in the widest safe waves")
+	flags.BoolVar(
+		&options.OneAtATime,
+		"one-at-a-time",
+		options.OneAtATime,
+		"restart one node at a time instead of in the widest safe waves",
+	)
 	flags.BoolVar(&options.WipeCaches, "wipe-caches", options.WipeCaches, "restart each node with an empty cache")
 }
 
 // setRolloutAction makes command call run with progress output, and returns the options that it will pass.
-func setRolloutAction(command *cobra.Command, run func(*localcluster.Cluster, context.Context, localcluster.UpgradeOptions) error) *localcluster.UpgradeOptions {
+func setRolloutAction(
+	command *cobra.Command,
+	run func(*localcluster.Cluster, context.Context, localcluster.UpgradeOptions) error,
+) *localcluster.UpgradeOptions {
 	options := &localcluster.UpgradeOptions{}
 	addRolloutFlags(command.Flags(), options)
 	binDirectory := command.Flags().String("bin-dir", "", "take the server binaries from this directory from now on")
@@ -33,7 +46,9 @@ func setRolloutAction(command *cobra.Command, run func(*localcluster.Cluster, co
 			return err
 		}
 		if *binDirectory != "" {
-			if err := cluster.UpdateConfig(func(config *localcluster.Config) { config.BinDirectory = *binDirectory }); err != nil {
+			if err := cluster.UpdateConfig(
+				func(config *localcluster.Config) { config.BinDirectory = *binDirectory },
+			); err != nil {
 				return err
 			}
 		}

@@ -50,14 +50,29 @@ func newVerifyCommand() *cobra.Command {
 	seedCount := flags.Uint64("seed-count", 1, "number of consecutive seeds")
 	parallelism := flags.Int("parallel", 1, "number of seeds that run at once; each needs about 2 cores and 1 GiB")
 	flags.DurationVar(&config.Duration, "duration", 2*time.Minute, "minimum time under load, for each seed")
-	flags.DurationVar(&config.OutageDuration, "outage", 0, "instead of the upgrade, stop the coordinators, etcd and the bucket for this time each")
+	flags.DurationVar(
+		&config.OutageDuration,
+		"outage",
+		0,
+		"instead of the upgrade, stop the coordinators, etcd and the bucket for this time each",
+	)
 	flags.StringSliceVar(&config.Faults, "faults", nil, "inject only these of "+strings.Join(verify.ListFaults(), ", "))
 	flags.StringSliceVar(&config.FaultRoles, "fault-roles", nil, "select the nodes of a fault only from these roles")
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")
 	flags.StringVar(&config.Token, "token", "", "with --endpoint: the cluster's token")
 	flags.StringVar(&config.CAFile, "tls-ca", "", "with --endpoint: connect with TLS, and trust these PEM authorities")
-	flags.IntVar(&config.CollectionCount, "collections", 4, "number of collections; the first is idle, and scripts get one more")
-	flags.IntVar(&config.RowCount, "rows", 1000, "initial rows per collection; shards and segments grow with it, and from about 50000 on, searches probe the index")
+	flags.IntVar(
+		&config.CollectionCount,
+		"collections",
+		4,
+		"number of collections; the first is idle, and scripts get one more",
+	)
+	flags.IntVar(
+		&config.RowCount,
+		"rows",
+		1000,
+		"initial rows per collection; shards and segments grow with it, and from about 50000 on, searches probe the index",
+	)
 	flags.IntVar(&config.ShardCount, "shards", 0, "initial shards per collection (default: 1 to 3)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 40, "write requests per second")
 	flags.Float64Var(&config.ReadRate, "read-rate", 80, "read requests per second")
@@ -70,7 +85,11 @@ func newVerifyCommand() *cobra.Command {
 			return checkHistoryFile(*historyPath)
 		}
 		if *seedCount < 1 || *parallelism < 1 || *parallelism > 1 && config.Cluster.BasePort != 0 {
-			return fmt.Errorf("--seed-count is %d and --parallel is %d, expected at least 1, and no --base-port in parallel runs", *seedCount, *parallelism)
+			return fmt.Errorf(
+				"--seed-count is %d and --parallel is %d, expected at least 1, and no --base-port in parallel runs",
+				*seedCount,
+				*parallelism,
+			)
 		}
 		for name, value := range heavyFlags {
 			if *isHeavy && !flags.Changed(name) {
@@ -101,7 +120,10 @@ func newVerifyCommand() *cobra.Command {
 			})
 		}
 		if _ = group.Wait(); failedCount.Load() > 0 || command.Context().Err() != nil {
-			return errors.Join(fmt.Errorf("%d of %d seeds failed", failedCount.Load(), *seedCount), command.Context().Err())
+			return errors.Join(
+				fmt.Errorf("%d of %d seeds failed", failedCount.Load(), *seedCount),
+				command.Context().Err(),
+			)
 		}
 		fmt.Printf("seeds %d to %d passed\n", config.Seed, config.Seed+*seedCount-1)
 		return nil
@@ -114,14 +136,23 @@ func verifySeed(ctx context.Context, config verify.Config, keep bool) (err error
 	if err := errors.Join(ctx.Err(), os.MkdirAll(config.Directory, 0o755)); err != nil {
 		return err
 	}
-	if config.Directory, err = os.MkdirTemp(config.Directory, fmt.Sprintf("segue-verify-%d-", config.Seed)); err != nil {
+	if config.Directory, err = os.MkdirTemp(
+		config.Directory,
+		fmt.Sprintf("segue-verify-%d-", config.Seed),
+	); err != nil {
 		return err
 	}
 	result, err := verify.Run(ctx, config)
 	if err != nil {
 		return fmt.Errorf("%w; see %s", err, config.Directory)
 	}
-	summary := fmt.Sprintf("%.0f s, %d faults, %d shards; %s", result.Elapsed.Seconds(), result.FaultCount, result.ShardCount, formatReport(result.Report))
+	summary := fmt.Sprintf(
+		"%.0f s, %d faults, %d shards; %s",
+		result.Elapsed.Seconds(),
+		result.FaultCount,
+		result.ShardCount,
+		formatReport(result.Report),
+	)
 	if len(result.Violations) > 0 {
 		return fmt.Errorf("%s\n  see %s", summary, filepath.Join(config.Directory, verify.HistoryFileName))
 	}
@@ -149,8 +180,14 @@ func formatReport(report *history.Report) string {
 		fmt.Fprintf(&text, "%d/%d %s, ", report.Classes[class].SucceededCount, report.Classes[class].GetTotal(), class)
 	}
 	fmt.Fprintf(&text, "%d written rows, ", report.WrittenRowCount)
-	fmt.Fprintf(&text, "%d unknown outcomes, %d row states, %d exact counts, %d snapshot scans",
-		report.Classes[history.ClassWrite].UnknownCount, report.ObservationCount, report.ExactCountCount, report.SnapshotScanCount)
+	fmt.Fprintf(
+		&text,
+		"%d unknown outcomes, %d row states, %d exact counts, %d snapshot scans",
+		report.Classes[history.ClassWrite].UnknownCount,
+		report.ObservationCount,
+		report.ExactCountCount,
+		report.SnapshotScanCount,
+	)
 	if len(report.Violations) > 0 {
 		fmt.Fprintf(&text, "\n  violations: %v", report.ViolationCounts)
 	}

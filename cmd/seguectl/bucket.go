@@ -15,7 +15,9 @@ var codecs = allcodecs.NewSet()
 
 func newInspectCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use: "inspect OBJECT", Short: "Verify and decode a local file or a bucket key, and print it as JSON", Args: cobra.ExactArgs(1),
+		Use:   "inspect OBJECT",
+		Short: "Verify and decode a local file or a bucket key, and print it as JSON",
+		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, cancel := connection.newContext(command)
 			defer cancel()
@@ -48,7 +50,9 @@ func describeFileOrKey(ctx context.Context, connection *connectionFlags, name st
 func newCheckCommand(connection *connectionFlags) *cobra.Command {
 	var asJSON, strict bool
 	command := &cobra.Command{
-		Use: "check", Short: "Verify every checksum in the bucket, and list missing and unreferenced files", Args: cobra.NoArgs,
+		Use:   "check",
+		Short: "Verify every checksum in the bucket, and list missing and unreferenced files",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			store, err := connection.openStore(command.Context())
 			if err != nil {
@@ -64,7 +68,13 @@ func newCheckCommand(connection *connectionFlags) *cobra.Command {
 				err = printJSON(output, result)
 			} else {
 				for _, problem := range result.Problems {
-					fmt.Fprintf(output, "%s %s: %s\n", map[bool]string{true: "missing", false: "damaged"}[problem.Missing], problem.Key, problem.Error)
+					fmt.Fprintf(
+						output,
+						"%s %s: %s\n",
+						map[bool]string{true: "missing", false: "damaged"}[problem.Missing],
+						problem.Key,
+						problem.Error,
+					)
 				}
 				for _, warning := range result.Warnings {
 					fmt.Fprintf(output, "warning %s: %s\n", warning.Key, warning.Error)
@@ -72,11 +82,21 @@ func newCheckCommand(connection *connectionFlags) *cobra.Command {
 				for _, key := range result.UnreferencedKeys {
 					fmt.Fprintln(output, "unreferenced", key)
 				}
-				fmt.Fprintf(output, "verified %d objects (%s); %d missing or damaged, %d unreferenced\n",
-					result.VerifiedObjectCount, formatMiB(result.VerifiedBytes), len(result.Problems), len(result.UnreferencedKeys))
+				fmt.Fprintf(
+					output,
+					"verified %d objects (%s); %d missing or damaged, %d unreferenced\n",
+					result.VerifiedObjectCount,
+					formatMiB(result.VerifiedBytes),
+					len(result.Problems),
+					len(result.UnreferencedKeys),
+				)
 			}
 			if len(result.Problems) > 0 || strict && len(result.UnreferencedKeys) > 0 {
-				return fmt.Errorf("the check found %d missing or damaged objects and %d unreferenced ones", len(result.Problems), len(result.UnreferencedKeys))
+				return fmt.Errorf(
+					"the check found %d missing or damaged objects and %d unreferenced ones",
+					len(result.Problems),
+					len(result.UnreferencedKeys),
+				)
 			}
 			return err
 		},

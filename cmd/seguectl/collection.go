@@ -58,8 +58,15 @@ func listDroppedCollections(ctx context.Context, client *admin.Client, command *
 		if collection.GetDroppedUnixMs() != 0 {
 			dropTime, purgeTime = formatUnixMs(collection.GetDroppedUnixMs()), formatUnixMs(collection.GetPurgeUnixMs())
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", cmp.Or(collection.GetName(), "(unknown)"), collection.GetCollectionId(),
-			dropTime, purgeTime, formatMiB(collection.GetSizeBytes()))
+		fmt.Fprintf(
+			table,
+			"%s\t%d\t%s\t%s\t%s\n",
+			cmp.Or(collection.GetName(), "(unknown)"),
+			collection.GetCollectionId(),
+			dropTime,
+			purgeTime,
+			formatMiB(collection.GetSizeBytes()),
+		)
 	}
 	return table.Flush()
 }

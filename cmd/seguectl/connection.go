@@ -54,7 +54,8 @@ type clusterService struct {
 
 // checkUp returns an error after `segue-dev down`, which sets the PID of every service to 0.
 func (f *connectionFlags) checkUp(file clusterFile) error {
-	if len(file.Services) == 0 || slices.ContainsFunc(file.Services, func(service clusterService) bool { return service.PID != 0 }) {
+	if len(file.Services) == 0 ||
+		slices.ContainsFunc(file.Services, func(service clusterService) bool { return service.PID != 0 }) {
 		return nil
 	}
 	return fmt.Errorf("the cluster in %s is down; run `segue-dev up --dir %[1]s` first", f.directory)
@@ -64,10 +65,20 @@ func (f *connectionFlags) addTo(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.StringVar(&f.endpoint, "endpoint", "", "HOST:PORT of any proxy (SEGUE_ENDPOINT; default "+defaultEndpoint+")")
 	flags.StringVar(&f.directory, "dir", "", "directory of a local cluster, which holds cluster.json")
-	flags.StringVar(&f.token, "token", "", "operator token; prefer SEGUE_TOKEN or --token-file, since flags are visible to other users")
+	flags.StringVar(
+		&f.token,
+		"token",
+		"",
+		"operator token; prefer SEGUE_TOKEN or --token-file, since flags are visible to other users",
+	)
 	flags.StringVar(&f.tokenFile, "token-file", "", "file whose first token is the operator token")
 	flags.BoolVar(&f.useTLS, "tls", false, "connect to the proxy with TLS")
-	flags.StringVar(&f.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust (SEGUE_TLS_CA); implies --tls")
+	flags.StringVar(
+		&f.caFile,
+		"tls-ca",
+		"",
+		"PEM file of the certificate authorities to trust (SEGUE_TLS_CA); implies --tls",
+	)
 	flags.DurationVar(&f.timeout, "timeout", 0, "fail after this duration (default none)")
 	root.MarkFlagsMutuallyExclusive("token", "token-file")
 }
@@ -115,7 +126,9 @@ func (f *connectionFlags) loadProxyConfig() (config admin.Config, err error) {
 		}
 		config.Token = tokens[0]
 	}
-	config.TLS, err = security.TLSFiles{CAFile: cmp.Or(f.caFile, file.CAFile, os.Getenv("SEGUE_TLS_CA"))}.LoadClientConfig()
+	config.TLS, err = security.TLSFiles{
+		CAFile: cmp.Or(f.caFile, file.CAFile, os.Getenv("SEGUE_TLS_CA")),
+	}.LoadClientConfig()
 	if config.TLS == nil && f.useTLS {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 	}

@@ -16,29 +16,45 @@ const maxLimitMiBPerSecond = 1 << 30
 func newConversionCommand(connection *connectionFlags) *cobra.Command {
 	newCommand := func(name, summary string, change func(context.Context, *admin.Client) (*seguepb.ClusterStatus, error)) *cobra.Command {
 		return &cobra.Command{
-			Use: name, Short: summary, Args: cobra.NoArgs,
-			RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-				cluster, err := change(ctx, client)
-				if err == nil {
-					fmt.Fprintln(command.OutOrStdout(), "conversion:", formatConversion(admin.NewReport(cluster)))
-				}
-				return err
-			}),
+			Use:   name,
+			Short: summary,
+			Args:  cobra.NoArgs,
+			RunE: connection.runWithClient(
+				func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+					cluster, err := change(ctx, client)
+					if err == nil {
+						fmt.Fprintln(command.OutOrStdout(), "conversion:", formatConversion(admin.NewReport(cluster)))
+					}
+					return err
+				},
+			),
 		}
 	}
-	pause := newCommand("pause", "Start no further conversion", func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
-		return client.SetConversionPaused(ctx, true)
-	})
-	resume := newCommand("resume", "Continue a paused conversion", func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
-		return client.SetConversionPaused(ctx, false)
-	})
+	pause := newCommand(
+		"pause",
+		"Start no further conversion",
+		func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
+			return client.SetConversionPaused(ctx, true)
+		},
+	)
+	resume := newCommand(
+		"resume",
+		"Continue a paused conversion",
+		func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
+			return client.SetConversionPaused(ctx, false)
+		},
+	)
 	var mibPerSecond float64
-	limit := newCommand("limit", "Cap the bandwidth of conversion", func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
-		if math.IsNaN(mibPerSecond) || mibPerSecond < 0 || mibPerSecond > maxLimitMiBPerSecond {
-			return nil, fmt.Errorf("--mib-per-second is %v, expected 0 to %d", mibPerSecond, maxLimitMiBPerSecond)
-		}
-		return client.SetConversionLimit(ctx, uint64(math.Ceil(mibPerSecond*(1<<20))))
-	})
+	limit := newCommand(
+		"limit",
+		"Cap the bandwidth of conversion",
+		func(ctx context.Context, client *admin.Client) (*seguepb.ClusterStatus, error) {
+			if math.IsNaN(mibPerSecond) || mibPerSecond < 0 || mibPerSecond > maxLimitMiBPerSecond {
+				return nil, fmt.Errorf("--mib-per-second is %v, expected 0 to %d", mibPerSecond, maxLimitMiBPerSecond)
+			}
+			return client.SetConversionLimit(ctx, uint64(math.Ceil(mibPerSecond*(1<<20))))
+		},
+	)
 	limit.Flags().Float64Var(&mibPerSecond, "mib-per-second", 0, "the cap; 0 removes it")
 	cobra.CheckErr(limit.MarkFlagRequired("mib-per-second"))
 	return newGroupCommand("conversion", "Control the conversion of old files", pause, resume, limit)

@@ -17,24 +17,42 @@ func newExportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "export FILE --collection NAME",
 		Short: "Write a collection to a Parquet, JSON Lines, NumPy or fvecs file",
 		Args:  cobra.ExactArgs(1),
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
-			if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
+				if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+					return err
+				}
+				display := newProgressDisplay(command.ErrOrStderr(), "export")
+				options.Path, options.Observer = paths[0], display
+				rowCount, err := bulk.Export(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
+				if display.clearBar(); err == nil {
+					fmt.Fprintf(
+						command.OutOrStdout(),
+						"exported %d rows to %s %s\n",
+						rowCount,
+						options.Path,
+						display.formatDuration(rowCount),
+					)
+				}
 				return err
-			}
-			display := newProgressDisplay(command.ErrOrStderr(), "export")
-			options.Path, options.Observer = paths[0], display
-			rowCount, err := bulk.Export(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
-			if display.clearBar(); err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "exported %d rows to %s %s\n", rowCount, options.Path, display.formatDuration(rowCount))
-			}
-			return err
-		}),
+			},
+		),
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Collection, "collection", "", "the collection")
 	flags.StringVar((*string)(&options.Format), "format", "", formatUsage)
-	flags.StringVar(&options.VectorField, "vector-field", "", "for npy and fvecs, the field to write (default: the only vector field)")
-	flags.DurationVar(&options.RetryTimeout, "retry-timeout", bulk.DefaultRetryTimeout, "how long to repeat one request")
+	flags.StringVar(
+		&options.VectorField,
+		"vector-field",
+		"",
+		"for npy and fvecs, the field to write (default: the only vector field)",
+	)
+	flags.DurationVar(
+		&options.RetryTimeout,
+		"retry-timeout",
+		bulk.DefaultRetryTimeout,
+		"how long to repeat one request",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("collection"))
 	return command
 }

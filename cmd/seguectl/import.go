@@ -30,43 +30,85 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 		Long: "Upsert the rows of Parquet, JSON Lines, NumPy or fvecs files. After an interruption, run the same\n" +
 			"command again; for files without keys, name the first key, which is 0 by default.",
 		Args: cobra.MinimumNArgs(1),
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
-			if command.Flags().Changed("first-key") {
-				options.FirstKey = &firstKey
-			}
-			if options.Parallelism < 1 {
-				return fmt.Errorf("--parallelism is %d, expected a positive number", options.Parallelism)
-			}
-			if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, paths []string) error {
+				if command.Flags().Changed("first-key") {
+					options.FirstKey = &firstKey
+				}
+				if options.Parallelism < 1 {
+					return fmt.Errorf("--parallelism is %d, expected a positive number", options.Parallelism)
+				}
+				if err := checkRetryTimeout(options.RetryTimeout); err != nil {
+					return err
+				}
+				display := newProgressDisplay(command.ErrOrStderr(), "import")
+				options.Paths, options.Observer = paths, display
+				rowCount, err := bulk.Import(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
+				display.clearBar()
+				if err != nil && rowCount > 0 {
+					return fmt.Errorf(
+						"%w\n%d rows were imported; an import with the same keys does not duplicate them",
+						err,
+						rowCount,
+					)
+				}
+				if err == nil {
+					fmt.Fprintf(
+						command.OutOrStdout(),
+						"imported %d rows into %s %s\n",
+						rowCount,
+						options.Collection,
+						display.formatDuration(rowCount),
+					)
+				}
 				return err
-			}
-			display := newProgressDisplay(command.ErrOrStderr(), "import")
-			options.Paths, options.Observer = paths, display
-			rowCount, err := bulk.Import(ctx, milvuspb.NewMilvusServiceClient(client.GetConnection()), options)
-			display.clearBar()
-			if err != nil && rowCount > 0 {
-				return fmt.Errorf("%w\n%d rows were imported; an import with the same keys does not duplicate them", err, rowCount)
-			}
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "imported %d rows into %s %s\n", rowCount, options.Collection, display.formatDuration(rowCount))
-			}
-			return err
-		}),
+			},
+		),
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Collection, "collection", "", "the collection")
 	flags.StringVar((*string)(&options.Format), "format", "", formatUsage)
-	flags.BoolVar(&options.Create, "create", false, "create the collection if it is absent, from the schema that export stored or from the first row")
+	flags.BoolVar(
+		&options.Create,
+		"create",
+		false,
+		"create the collection if it is absent, from the schema that export stored or from the first row",
+	)
 	flags.StringVar(&options.KeyField, "key-field", "", "the column of the primary key (default id)")
-	flags.StringSliceVar(&options.VectorFields, "vector-field", nil, "the vector columns; for npy and fvecs, the field that receives the vectors")
-	flags.StringVar(&options.Metric, "metric", "", "L2, IP or COSINE (default: the stored or existing metric, or COSINE)")
+	flags.StringSliceVar(
+		&options.VectorFields,
+		"vector-field",
+		nil,
+		"the vector columns; for npy and fvecs, the field that receives the vectors",
+	)
+	flags.StringVar(
+		&options.Metric,
+		"metric",
+		"",
+		"L2, IP or COSINE (default: the stored or existing metric, or COSINE)",
+	)
 	flags.Int32Var(&options.ShardCount, "shards", 0, "the initial number of shards (default: the stored number, or 4)")
-	flags.Int64Var(&firstKey, "first-key", 0, "number the rows of files without keys from this key; needed unless the collection is empty")
-	flags.BoolVar(&options.Replace, "replace", false, "let the rows that --first-key numbers replace stored rows with other values")
+	flags.Int64Var(
+		&firstKey,
+		"first-key",
+		0,
+		"number the rows of files without keys from this key; needed unless the collection is empty",
+	)
+	flags.BoolVar(
+		&options.Replace,
+		"replace",
+		false,
+		"let the rows that --first-key numbers replace stored rows with other values",
+	)
 	flags.StringToStringVar(&options.Renames, "rename", nil, "COLUMN=FIELD pairs")
 	flags.StringSliceVar(&options.Ignored, "ignore", nil, "columns to omit")
 	flags.IntVar(&options.Parallelism, "parallelism", bulk.DefaultParallelism, "concurrent requests")
-	flags.DurationVar(&options.RetryTimeout, "retry-timeout", bulk.DefaultRetryTimeout, "how long to repeat one request")
+	flags.DurationVar(
+		&options.RetryTimeout,
+		"retry-timeout",
+		bulk.DefaultRetryTimeout,
+		"how long to repeat one request",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("collection"))
 	return command
 }

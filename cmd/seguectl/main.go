@@ -44,7 +44,13 @@ func formatError(err error) string {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "seguectl", Short: "Operate a Segue cluster", Version: buildinfo.GetVersion(), SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{
+		Use:           "seguectl",
+		Short:         "Operate a Segue cluster",
+		Version:       buildinfo.GetVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
 	connection := &connectionFlags{}
 	connection.addTo(root)
 	root.AddCommand(
@@ -65,9 +71,14 @@ func newRootCommand() *cobra.Command {
 
 // newGroupCommand returns a command that fails without a known subcommand, so a script notices a typo.
 func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		return errors.Join(fmt.Errorf("%s needs a subcommand", name), command.Usage())
-	}}
+	group := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return errors.Join(fmt.Errorf("%s needs a subcommand", name), command.Usage())
+		},
+	}
 	group.AddCommand(subcommands...)
 	return group
 }

@@ -28,7 +28,12 @@ type recordingServer struct {
 	blocked bool
 }
 
-func (s *recordingServer) handleCall(_ context.Context, request any, info *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+func (s *recordingServer) handleCall(
+	_ context.Context,
+	request any,
+	info *grpc.UnaryServerInfo,
+	_ grpc.UnaryHandler,
+) (any, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.last = request.(proto.Message)
@@ -39,7 +44,11 @@ func (s *recordingServer) handleCall(_ context.Context, request any, info *grpc.
 		return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{{Name: "nightly"}}}, nil
 	}
 	return &seguepb.ClusterStatus{Gate: "open", WriteGeneration: 1, Nodes: []*seguepb.NodeStatus{
-		{Registration: &seguepb.NodeRegistration{Id: "query-1", Generation: 1}, DrainRequested: true, DrainPermitted: true},
+		{
+			Registration:   &seguepb.NodeRegistration{Id: "query-1", Generation: 1},
+			DrainRequested: true,
+			DrainPermitted: true,
+		},
 	}}, nil
 }
 
@@ -52,7 +61,14 @@ func TestCommands(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), fmt.Appendf(nil, `{"endpoint": %q}`, listener.Addr()), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(
+			filepath.Join(directory, "cluster.json"),
+			fmt.Appendf(nil, `{"endpoint": %q}`, listener.Addr()),
+			0o600,
+		),
+	)
 	fencePath := filepath.Join(directory, "fence")
 	require.NoError(t, os.WriteFile(fencePath, chunk.EncodeFence(chunk.Identity{Sequence: 1}), 0o600))
 	t.Setenv("SEGUE_S3_BUCKET", "")

@@ -13,21 +13,25 @@ import (
 func newNodeCommand(connection *connectionFlags) *cobra.Command {
 	var cancel bool
 	drain := &cobra.Command{
-		Use: "drain ID...", Short: "Move work off nodes, and return when they may be stopped", Args: cobra.MinimumNArgs(1),
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, nodeIDs []string) error {
-			if cancel {
-				_, err := client.CancelDrain(ctx, nodeIDs)
-				return err
-			}
-			err := client.DrainNodes(ctx, nodeIDs, func(node *seguepb.NodeStatus) {
-				if id := node.GetRegistration().GetId(); node.GetDrainPermitted() {
-					fmt.Fprintf(command.OutOrStdout(), "%s may stop\n", id)
-				} else if node.GetDrainBlocker() != "" {
-					fmt.Fprintf(command.ErrOrStderr(), "%s waits: %s\n", id, node.GetDrainBlocker())
+		Use:   "drain ID...",
+		Short: "Move work off nodes, and return when they may be stopped",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, nodeIDs []string) error {
+				if cancel {
+					_, err := client.CancelDrain(ctx, nodeIDs)
+					return err
 				}
-			})
-			return explainInterruption(ctx, err)
-		}),
+				err := client.DrainNodes(ctx, nodeIDs, func(node *seguepb.NodeStatus) {
+					if id := node.GetRegistration().GetId(); node.GetDrainPermitted() {
+						fmt.Fprintf(command.OutOrStdout(), "%s may stop\n", id)
+					} else if node.GetDrainBlocker() != "" {
+						fmt.Fprintf(command.ErrOrStderr(), "%s waits: %s\n", id, node.GetDrainBlocker())
+					}
+				})
+				return explainInterruption(ctx, err)
+			},
+		),
 	}
 	drain.Flags().BoolVar(&cancel, "cancel", false, "withdraw the requests and return the nodes to service")
 	return newGroupCommand("node", "Operate on nodes", drain, newDecommissionCommand(connection),

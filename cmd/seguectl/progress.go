@@ -29,11 +29,19 @@ type progressDisplay struct {
 
 func newProgressDisplay(output io.Writer, label string) *progressDisplay {
 	file, isFile := output.(*os.File)
-	return &progressDisplay{output: output, label: label, isTerminal: isFile && isatty.IsTerminal(file.Fd()) && os.Getenv("TERM") != "dumb", start: time.Now()}
+	return &progressDisplay{
+		output:     output,
+		label:      label,
+		isTerminal: isFile && isatty.IsTerminal(file.Fd()) && os.Getenv("TERM") != "dumb",
+		start:      time.Now(),
+	}
 }
 
 func (d *progressDisplay) ReportProgress(progress bulk.Progress) {
-	if sinceUpdate := time.Since(d.lastUpdate); sinceUpdate < barInterval || !d.isTerminal && sinceUpdate < lineInterval {
+	if sinceUpdate := time.Since(
+		d.lastUpdate,
+	); sinceUpdate < barInterval ||
+		!d.isTerminal && sinceUpdate < lineInterval {
 		return
 	}
 	d.lastUpdate = time.Now()
@@ -41,13 +49,25 @@ func (d *progressDisplay) ReportProgress(progress bulk.Progress) {
 	text := fmt.Sprintf("%3.0f%% %d rows", 100*progress.Fraction, progress.RowCount)
 	if elapsed > time.Second && progress.Fraction > 0 {
 		remaining := time.Duration(float64(elapsed) * (1/progress.Fraction - 1))
-		text += fmt.Sprintf(", %.0f rows/s, %s left", float64(progress.RowCount)/elapsed.Seconds(), remaining.Round(time.Second))
+		text += fmt.Sprintf(
+			", %.0f rows/s, %s left",
+			float64(progress.RowCount)/elapsed.Seconds(),
+			remaining.Round(time.Second),
+		)
 	}
 	if !d.isTerminal {
 		fmt.Fprintf(d.output, "%s: %s\n", d.label, text)
 		return
 	}
-	fmt.Fprintf(d.output, "%s%s [%-*s] %s", eraseLine, d.label, barWidth, strings.Repeat("=", int(progress.Fraction*barWidth)), text)
+	fmt.Fprintf(
+		d.output,
+		"%s%s [%-*s] %s",
+		eraseLine,
+		d.label,
+		barWidth,
+		strings.Repeat("=", int(progress.Fraction*barWidth)),
+		text,
+	)
 }
 
 func (d *progressDisplay) ReportNotice(message string) {

@@ -41,7 +41,10 @@ func runRepair(ctx context.Context, client *admin.Client, output io.Writer, appl
 	printDamages(output, "damaged", admin.NewDamageReports(result.GetRemaining()))
 	switch remainingCount := len(result.GetRemaining()); {
 	case remainingCount > 0 && apply:
-		return fmt.Errorf("damaged objects that remain: %d; read their remedies before you pass --yes again", remainingCount)
+		return fmt.Errorf(
+			"damaged objects that remain: %d; read their remedies before you pass --yes again",
+			remainingCount,
+		)
 	case remainingCount > 0:
 		return fmt.Errorf("damaged objects: %d; pass --yes to apply the remedies", remainingCount)
 	}
@@ -58,6 +61,14 @@ func printDamages(output io.Writer, label string, damages []admin.DamageReport) 
 		if damage.LosesData {
 			remedyLabel = "remedy, WITH LOSS"
 		}
-		fmt.Fprintf(output, "%s: %s\n  problem: %s\n  %s: %s\n", label, subject, damage.Problem, remedyLabel, damage.Remedy)
+		fmt.Fprintf(
+			output,
+			"%s: %s\n  problem: %s\n  %s: %s\n",
+			label,
+			subject,
+			damage.Problem,
+			remedyLabel,
+			damage.Remedy,
+		)
 	}
 }

@@ -19,37 +19,41 @@ import (
 func newStatusCommand(connection *connectionFlags) *cobra.Command {
 	var asJSON, watch bool
 	command := &cobra.Command{
-		Use: "status", Short: "Show the gate, the nodes and the progress of conversion", Args: cobra.NoArgs,
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-			output := command.OutOrStdout()
-			for {
-				cluster, err := client.GetStatus(ctx)
-				if watch && ctx.Err() != nil {
-					return nil
-				} else if err != nil {
-					return err
+		Use:   "status",
+		Short: "Show the gate, the nodes and the progress of conversion",
+		Args:  cobra.NoArgs,
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+				output := command.OutOrStdout()
+				for {
+					cluster, err := client.GetStatus(ctx)
+					if watch && ctx.Err() != nil {
+						return nil
+					} else if err != nil {
+						return err
+					}
+					switch report := admin.NewReport(cluster); {
+					case asJSON && watch:
+						err = json.NewEncoder(output).Encode(report)
+					case asJSON:
+						err = printJSON(output, report)
+					case watch:
+						fmt.Fprintf(output, "\n%s\n", time.Now().Format(time.TimeOnly))
+						fallthrough
+					default:
+						err = printStatus(output, report)
+					}
+					if err != nil || !watch {
+						return err
+					}
+					select {
+					case <-ctx.Done():
+						return nil
+					case <-time.After(time.Second):
+					}
 				}
-				switch report := admin.NewReport(cluster); {
-				case asJSON && watch:
-					err = json.NewEncoder(output).Encode(report)
-				case asJSON:
-					err = printJSON(output, report)
-				case watch:
-					fmt.Fprintf(output, "\n%s\n", time.Now().Format(time.TimeOnly))
-					fallthrough
-				default:
-					err = printStatus(output, report)
-				}
-				if err != nil || !watch {
-					return err
-				}
-				select {
-				case <-ctx.Done():
-					return nil
-				case <-time.After(time.Second):
-				}
-			}
-		}),
+			},
+		),
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON; with --watch, one object per line")
 	command.Flags().BoolVar(&watch, "watch", false, "print the status every second until interrupted")
@@ -61,7 +65,13 @@ func printStatus(output io.Writer, report admin.Report) error {
 	fmt.Fprintf(table, "cluster\t%s\n", report.ClusterID)
 	fmt.Fprintf(table, "gate\t%s, writing generation %d\n", report.Gate, report.WriteGeneration)
 	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
-	fmt.Fprintf(table, "serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n", report.Serving, report.UnderReplicatedShardCount, report.SearchP99Milliseconds)
+	fmt.Fprintf(
+		table,
+		"serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n",
+		report.Serving,
+		report.UnderReplicatedShardCount,
+		report.SearchP99Milliseconds,
+	)
 	for _, name := range slices.Sorted(maps.Keys(report.Recalls)) {
 		measured := report.Recalls[name]
 		fmt.Fprintf(table, "recall\t%s: %.3f at effort %.1f (%d audits)\n",
@@ -71,17 +81,41 @@ func printStatus(output io.Writer, report admin.Report) error {
 		fmt.Fprintf(table, "damaged\t%s: %s (see seguectl repair)\n", damage.Key, damage.Problem)
 	}
 	for _, version := range slices.Sorted(maps.Keys(report.Segments)) {
-		fmt.Fprintf(table, "format v%d\t%d segments, %s\n", version, report.Segments[version], formatMiB(report.BytesByVersion[version]))
+		fmt.Fprintf(
+			table,
+			"format v%d\t%d segments, %s\n",
+			version,
+			report.Segments[version],
+			formatMiB(report.BytesByVersion[version]),
+		)
 	}
 	fmt.Fprintf(table, "conversion\t%s\n", formatConversion(report))
 	for _, blocker := range report.Conversion.Blockers {
 		fmt.Fprintf(table, "\tblocked: %s\n", blocker)
 	}
-	fmt.Fprintf(table, "background\t%d tasks, %s unflushed, %s unreferenced, budget %s/s\n\n", report.RunningTaskCount,
-		formatMiB(report.UnflushedBytes), formatMiB(report.UnreferencedBytes), formatMiB(report.Conversion.BudgetBytesPerSecond))
+	fmt.Fprintf(
+		table,
+		"background\t%d tasks, %s unflushed, %s unreferenced, budget %s/s\n\n",
+		report.RunningTaskCount,
+		formatMiB(
+			report.UnflushedBytes,
+		),
+		formatMiB(report.UnreferencedBytes),
+		formatMiB(report.Conversion.BudgetBytesPerSecond),
+	)
 	fmt.Fprintln(table, "NODE\tROLE\tGENERATION\tADDRESS\tREPLICAS\tLOGS\tSTATE")
 	for _, node := range report.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%s\n", node.ID, node.Role, node.Generation, node.Address, node.ReplicaCount, len(node.Logs), formatNodeState(node))
+		fmt.Fprintf(
+			table,
+			"%s\t%s\t%d\t%s\t%d\t%d\t%s\n",
+			node.ID,
+			node.Role,
+			node.Generation,
+			node.Address,
+			node.ReplicaCount,
+			len(node.Logs),
+			formatNodeState(node),
+		)
 	}
 	return table.Flush()
 }

@@ -14,42 +14,56 @@ import (
 
 func newUpgradeCommand(connection *connectionFlags) *cobra.Command {
 	cancel := &cobra.Command{
-		Use: "cancel", Short: "Reopen a proposed or armed gate", Args: cobra.NoArgs,
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-			cluster, err := client.CancelUpgrade(ctx)
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "The gate is %s. Rollback is possible.\n", cluster.GetGate())
-			}
-			return err
-		}),
+		Use:   "cancel",
+		Short: "Reopen a proposed or armed gate",
+		Args:  cobra.NoArgs,
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+				cluster, err := client.CancelUpgrade(ctx)
+				if err == nil {
+					fmt.Fprintf(command.OutOrStdout(), "The gate is %s. Rollback is possible.\n", cluster.GetGate())
+				}
+				return err
+			},
+		),
 	}
-	return newGroupCommand("upgrade", "Plan, finalize or cancel an upgrade", newPlanCommand(connection), newFinalizeCommand(connection), cancel)
+	return newGroupCommand(
+		"upgrade",
+		"Plan, finalize or cancel an upgrade",
+		newPlanCommand(connection),
+		newFinalizeCommand(connection),
+		cancel,
+	)
 }
 
 func newPlanCommand(connection *connectionFlags) *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
-		Use: "plan", Short: "Show the next steps, and what blocks each", Args: cobra.NoArgs,
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-			cluster, err := client.GetStatus(ctx)
-			if err != nil {
-				return err
-			}
-			output, steps := command.OutOrStdout(), admin.PlanUpgrade(cluster)
-			if asJSON {
-				return printJSON(output, steps)
-			}
-			for index, step := range steps {
-				if step.Done {
-					step.Action = "done"
+		Use:   "plan",
+		Short: "Show the next steps, and what blocks each",
+		Args:  cobra.NoArgs,
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+				cluster, err := client.GetStatus(ctx)
+				if err != nil {
+					return err
 				}
-				fmt.Fprintf(output, "%d. %s: %s\n", index+1, step.Name, step.Action)
-				for _, blocker := range step.Blockers {
-					fmt.Fprintf(output, "   blocked: %s\n", blocker)
+				output, steps := command.OutOrStdout(), admin.PlanUpgrade(cluster)
+				if asJSON {
+					return printJSON(output, steps)
 				}
-			}
-			return nil
-		}),
+				for index, step := range steps {
+					if step.Done {
+						step.Action = "done"
+					}
+					fmt.Fprintf(output, "%d. %s: %s\n", index+1, step.Name, step.Action)
+					for _, blocker := range step.Blockers {
+						fmt.Fprintf(output, "   blocked: %s\n", blocker)
+					}
+				}
+				return nil
+			},
+		),
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
@@ -58,29 +72,43 @@ func newPlanCommand(connection *connectionFlags) *cobra.Command {
 func newFinalizeCommand(connection *connectionFlags) *cobra.Command {
 	var dryRun, confirmed bool
 	command := &cobra.Command{
-		Use: "finalize", Short: "Let the cluster write the new formats, which ends the possibility of rollback", Args: cobra.NoArgs,
-		RunE: connection.runWithClient(func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-			output := command.OutOrStdout()
-			cluster, err := client.FinalizeUpgrade(ctx, true)
-			if err != nil {
-				return err
-			}
-			if dryRun {
-				fmt.Fprintf(output, "Nothing blocks finalization. The gate is still %s.\n", cluster.GetGate())
-				return nil
-			}
-			fmt.Fprintln(output, "Finalization is final: after the next write, old binaries refuse to start and rollback is impossible.")
-			if !confirmed {
-				fmt.Fprint(output, "Type yes to continue: ")
-				if answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
-					return errors.New("not confirmed, and nothing was changed; pass --yes to skip the question")
+		Use:   "finalize",
+		Short: "Let the cluster write the new formats, which ends the possibility of rollback",
+		Args:  cobra.NoArgs,
+		RunE: connection.runWithClient(
+			func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
+				output := command.OutOrStdout()
+				cluster, err := client.FinalizeUpgrade(ctx, true)
+				if err != nil {
+					return err
 				}
-			}
-			if cluster, err = client.FinalizeUpgrade(ctx, false); err == nil {
-				fmt.Fprintf(output, "The gate is %s. Follow the conversion with `seguectl status --watch`.\n", cluster.GetGate())
-			}
-			return err
-		}),
+				if dryRun {
+					fmt.Fprintf(output, "Nothing blocks finalization. The gate is still %s.\n", cluster.GetGate())
+					return nil
+				}
+				fmt.Fprintln(
+					output,
+					"Finalization is final: after the next write, old binaries refuse to start and rollback is impossible.",
+				)
+				if !confirmed {
+					fmt.Fprint(output, "Type yes to continue: ")
+					if answer, _ := bufio.NewReader(command.InOrStdin()).
+						ReadString('\n'); strings.TrimSpace(
+						answer,
+					) != "yes" {
+						return errors.New("not confirmed, and nothing was changed; pass --yes to skip the question")
+					}
+				}
+				if cluster, err = client.FinalizeUpgrade(ctx, false); err == nil {
+					fmt.Fprintf(
+						output,
+						"The gate is %s. Follow the conversion with `seguectl status --watch`.\n",
+						cluster.GetGate(),
+					)
+				}
+				return err
+			},
+		),
 	}
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only check what would block finalization")
 	command.Flags().BoolVar(&confirmed, "yes", false, "do not ask for confirmation")

@@ -63,8 +63,13 @@ func Seal(kind Kind, version Version, object []byte) []byte {
 
 // ParseHeader decodes the envelope at the start of data without reading the payload.
 func ParseHeader(data []byte) (Header, error) {
-	if len(data) < HeaderSize || string(data[:4]) != magic || binary.LittleEndian.Uint32(data[20:]) != Checksum(data[:20]) {
-		return Header{}, fmt.Errorf("%w: the first %d bytes are not a valid envelope", ErrCorrupt, min(len(data), HeaderSize))
+	if len(data) < HeaderSize || string(data[:4]) != magic ||
+		binary.LittleEndian.Uint32(data[20:]) != Checksum(data[:20]) {
+		return Header{}, fmt.Errorf(
+			"%w: the first %d bytes are not a valid envelope",
+			ErrCorrupt,
+			min(len(data), HeaderSize),
+		)
 	}
 	return Header{
 		Kind:            Kind(binary.LittleEndian.Uint16(data[4:])),

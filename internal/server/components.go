@@ -13,27 +13,102 @@ import (
 
 func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 	if o.hasCapability(node.CapabilityProxy) {
-		flags.StringVar(&o.proxy.PublicListenAddress, "public-listen", "127.0.0.1:19530", "address of the port for clients and seguectl")
-		flags.IntVar(&o.proxy.MaxConcurrentReads, "max-concurrent-reads", 0, "reads in progress above which more are refused (default 32768)")
-		flags.IntVar(&o.proxy.MaxWriteBytes, "max-write-bytes", 0, "bytes of writes in progress above which more are refused (default 256 MiB)")
-		flags.IntVar(&o.proxy.MaxRequestMemoryBytes, "max-request-memory-bytes", 0, "memory of requests in progress above which more are refused unread (default 512 MiB)")
-		flags.DurationVar(&o.proxy.MaxBatchDelay, "max-batch-delay", 0, "time for which a read may wait to be sent with others; negative for none (default 4ms)")
-		flags.DurationVar(&o.proxy.DrainDelay, "drain-delay", 0, "time for the load balancer to notice a failing /readyz (default 300ms)")
+		flags.StringVar(
+			&o.proxy.PublicListenAddress,
+			"public-listen",
+			"127.0.0.1:19530",
+			"address of the port for clients and seguectl",
+		)
+		flags.IntVar(
+			&o.proxy.MaxConcurrentReads,
+			"max-concurrent-reads",
+			0,
+			"reads in progress above which more are refused (default 32768)",
+		)
+		flags.IntVar(
+			&o.proxy.MaxWriteBytes,
+			"max-write-bytes",
+			0,
+			"bytes of writes in progress above which more are refused (default 256 MiB)",
+		)
+		flags.IntVar(
+			&o.proxy.MaxRequestMemoryBytes,
+			"max-request-memory-bytes",
+			0,
+			"memory of requests in progress above which more are refused unread (default 512 MiB)",
+		)
+		flags.DurationVar(
+			&o.proxy.MaxBatchDelay,
+			"max-batch-delay",
+			0,
+			"time for which a read may wait to be sent with others; negative for none (default 4ms)",
+		)
+		flags.DurationVar(
+			&o.proxy.DrainDelay,
+			"drain-delay",
+			0,
+			"time for the load balancer to notice a failing /readyz (default 300ms)",
+		)
 	}
 	if o.hasCapability(node.CapabilityCoordinate) {
 		maintenance := &o.coordinator.Maintenance
-		flags.IntVar(&o.coordinator.ReplicaCount, "replicas", 0, "replicas of each shard, unless the collection sets its own (default 2)")
-		flags.DurationVar(&o.coordinator.CrashGracePeriod, "crash-grace-period", 0, "time that an unreachable node keeps its replicas (default 15s)")
-		flags.DurationVar(&o.coordinator.RestartTimeout, "restart-timeout", 0, "time that a drained node keeps its replicas (default 2m)")
-		flags.DurationVar(&o.coordinator.DropRetention, "drop-retention", 0, "time for which a dropped collection can be undropped (default 24h)")
-		flags.Uint64Var(&maintenance.FlushBytes, "flush-bytes", 0, "unflushed bytes at which a shard is flushed (default 32 MiB)")
-		flags.DurationVar(&maintenance.FlushInterval, "flush-interval", 0, "longest time that a write stays unflushed (default 1m)")
+		flags.IntVar(
+			&o.coordinator.ReplicaCount,
+			"replicas",
+			0,
+			"replicas of each shard, unless the collection sets its own (default 2)",
+		)
+		flags.DurationVar(
+			&o.coordinator.CrashGracePeriod,
+			"crash-grace-period",
+			0,
+			"time that an unreachable node keeps its replicas (default 15s)",
+		)
+		flags.DurationVar(
+			&o.coordinator.RestartTimeout,
+			"restart-timeout",
+			0,
+			"time that a drained node keeps its replicas (default 2m)",
+		)
+		flags.DurationVar(
+			&o.coordinator.DropRetention,
+			"drop-retention",
+			0,
+			"time for which a dropped collection can be undropped (default 24h)",
+		)
+		flags.Uint64Var(
+			&maintenance.FlushBytes,
+			"flush-bytes",
+			0,
+			"unflushed bytes at which a shard is flushed (default 32 MiB)",
+		)
+		flags.DurationVar(
+			&maintenance.FlushInterval,
+			"flush-interval",
+			0,
+			"longest time that a write stays unflushed (default 1m)",
+		)
 		flags.Uint64Var(&maintenance.SegmentBytes, "segment-bytes", 0, "target size of a segment (default 64 MiB)")
-		flags.Uint64Var(&maintenance.MinTrainingRows, "min-training-rows", 0, "rows at which a collection gets its first codebook (default 4096)")
+		flags.Uint64Var(
+			&maintenance.MinTrainingRows,
+			"min-training-rows",
+			0,
+			"rows at which a collection gets its first codebook (default 4096)",
+		)
 		flags.Uint64Var(&maintenance.SplitBytes, "split-bytes", 0, "size at which a shard splits (default 32 GiB)")
 		flags.Uint64Var(&maintenance.SplitRows, "split-rows", 0, "rows at which a shard splits (default 16777216)")
-		flags.DurationVar(&maintenance.GracePeriod, "gc-grace-period", 0, "delay before an unreferenced file is deleted; negative for none (default 10s)")
-		flags.BoolVar(&maintenance.DisableThrottle, "disable-throttle", false, "let compaction saturate the object store; only for control measurements")
+		flags.DurationVar(
+			&maintenance.GracePeriod,
+			"gc-grace-period",
+			0,
+			"delay before an unreferenced file is deleted; negative for none (default 10s)",
+		)
+		flags.BoolVar(
+			&maintenance.DisableThrottle,
+			"disable-throttle",
+			false,
+			"let compaction saturate the object store; only for control measurements",
+		)
 	}
 }
 

@@ -35,5 +35,10 @@ func TestGOGCTurnsOffTheHeapTunerAndTheTrimmer(t *testing.T) {
 	require.Equal(t, expectsTuning, countQueuedCleanups() > initialCleanupCount, "a garbage collection runs the tuner")
 	stacks := make([]byte, 1<<20)
 	stacks = stacks[:runtime.Stack(stacks, true)]
-	require.Equal(t, expectsTuning, strings.Contains(string(stacks), "startHeapTrimmer"), "the trimmer's goroutine exists")
+	require.Equal(
+		t,
+		expectsTuning,
+		strings.Contains(string(stacks), "startHeapTrimmer"),
+		"the trimmer's goroutine exists",
+	)
 }

@@ -52,7 +52,11 @@ func (t *heapTuner) adjustPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	now, liveBytes, allocatedBytes := time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	percent := computeGCPercent(t.gcPercent, liveBytes, float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds())
+	percent := computeGCPercent(
+		t.gcPercent,
+		liveBytes,
+		float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds(),
+	)
 	usage := t.monitor.GetUsage()
 	usableBytes := memory.GetUsableBytes(usage.LimitBytes) - usage.FragmentationBytes
 	percent = limitGCPercent(percent, liveBytes, usableBytes)

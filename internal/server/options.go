@@ -32,23 +32,56 @@ type options struct {
 }
 
 func (o *options) hasCapability(capabilities ...string) bool {
-	return slices.ContainsFunc(capabilities, func(capability string) bool { return slices.Contains(o.node.Capabilities, capability) })
+	return slices.ContainsFunc(
+		capabilities,
+		func(capability string) bool { return slices.Contains(o.node.Capabilities, capability) },
+	)
 }
 
 func (o *options) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.node.ID, "id", "", "node ID, unique in the cluster and kept across restarts (default HOSTNAME-ROLE)")
+	flags.StringVar(
+		&o.node.ID,
+		"id",
+		"",
+		"node ID, unique in the cluster and kept across restarts (default HOSTNAME-ROLE)",
+	)
 	flags.StringVar(&o.node.ListenAddress, "listen", "127.0.0.1:0", "address of the internal port")
-	flags.StringVar(&o.node.AdvertiseAddress, "advertise-address", "", "internal port as other nodes reach it (default: the --listen address)")
-	flags.StringVar(&o.node.HTTPListenAddress, "http-listen", "127.0.0.1:0", "address of /metrics, /healthz, /readyz and a proxy's status page")
-	flags.StringVar(&o.node.DialProxyAddress, "dial-proxy", "", "HOST:PORT of an HTTP CONNECT proxy for all outbound connections")
-	flags.StringVar(&o.node.CacheDirectory, "cache-dir", "", "directory of this node's file cache (default: segue/ID in the user's cache directory)")
+	flags.StringVar(
+		&o.node.AdvertiseAddress,
+		"advertise-address",
+		"",
+		"internal port as other nodes reach it (default: the --listen address)",
+	)
+	flags.StringVar(
+		&o.node.HTTPListenAddress,
+		"http-listen",
+		"127.0.0.1:0",
+		"address of /metrics, /healthz, /readyz and a proxy's status page",
+	)
+	flags.StringVar(
+		&o.node.DialProxyAddress,
+		"dial-proxy",
+		"",
+		"HOST:PORT of an HTTP CONNECT proxy for all outbound connections",
+	)
+	flags.StringVar(
+		&o.node.CacheDirectory,
+		"cache-dir",
+		"",
+		"directory of this node's file cache (default: segue/ID in the user's cache directory)",
+	)
 	flags.StringSliceVar(&o.node.Etcd.Endpoints, "etcd", []string{"127.0.0.1:2379"}, "etcd endpoints")
 	flags.StringVar(&o.node.S3.Endpoint, "s3-endpoint", "", "URL of the object store (default: Amazon S3)")
 	flags.StringVar(&o.node.S3.Bucket, "s3-bucket", "", "bucket that holds the cluster (required)")
 	flags.StringVar(&o.node.S3.Region, "s3-region", "",
 		"region of the bucket (default: AWS_REGION on Amazon S3, else us-east-1)")
 	flags.StringVar(&o.node.S3.AccessKey, "s3-access-key", "", "access key (default: the AWS credential chain)")
-	flags.StringVar(&o.node.S3.SecretKey, "s3-secret-key", "", "secret key; prefer the variable, since flags are visible to other users")
+	flags.StringVar(
+		&o.node.S3.SecretKey,
+		"s3-secret-key",
+		"",
+		"secret key; prefer the variable, since flags are visible to other users",
+	)
 	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&o.pprofAddress, "pprof-listen", "", "loopback address of /debug/pprof/ (default: off)")

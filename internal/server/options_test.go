@@ -22,7 +22,9 @@ func parseOptions(capability string, arguments ...string) (*options, error) {
 	parsed := &options{node: node.Config{Role: capability, Capabilities: []string{capability}}}
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	parsed.addFlags(flags)
-	if err := flags.Parse(append([]string{"--id=test", "--s3-bucket=test", "--cache-dir=unused"}, arguments...)); err != nil {
+	if err := flags.Parse(
+		append([]string{"--id=test", "--s3-bucket=test", "--cache-dir=unused"}, arguments...),
+	); err != nil {
 		return nil, err
 	}
 	return parsed, parsed.resolveOptions(flags)

@@ -29,17 +29,47 @@ func (o *options) addSecurityFlags(flags *pflag.FlagSet) {
 		flags.StringVar(&files.KeyFile, prefix+"tls-key", "", "PEM key of --"+prefix+"tls-cert")
 	}
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without authentication")
-	flags.StringVar(&s.nodeTokenFile, "node-token-file", "", "file of the tokens for calls between nodes (default: the value of SEGUE_NODE_TOKEN)")
+	flags.StringVar(
+		&s.nodeTokenFile,
+		"node-token-file",
+		"",
+		"file of the tokens for calls between nodes (default: the value of SEGUE_NODE_TOKEN)",
+	)
 	addKeyPairFlags(&s.config.NodeTLS, "node-", "for mutual TLS between nodes")
 	flags.StringVar(&s.config.NodeTLS.CAFile, "node-tls-ca", "", "PEM authorities of the nodes' certificates")
-	flags.StringVar(&s.config.NodeTLS.ServerName, "node-tls-server-name", "", "name in every node's certificate (default: the host of the node's address)")
+	flags.StringVar(
+		&s.config.NodeTLS.ServerName,
+		"node-tls-server-name",
+		"",
+		"name in every node's certificate (default: the host of the node's address)",
+	)
 	addKeyPairFlags(&s.config.HTTPTLS, "http-", "of the --http-listen port")
 	addKeyPairFlags(&s.etcdTLS, "etcd-", "to present to etcd")
-	flags.StringVar(&s.etcdTLS.CAFile, "etcd-tls-ca", "", "PEM authorities of etcd's certificate (default: the system's)")
-	flags.StringVar(&s.s3TLS.CAFile, "s3-tls-ca", "", "PEM authorities of the object store's certificate (default: the system's)")
+	flags.StringVar(
+		&s.etcdTLS.CAFile,
+		"etcd-tls-ca",
+		"",
+		"PEM authorities of etcd's certificate (default: the system's)",
+	)
+	flags.StringVar(
+		&s.s3TLS.CAFile,
+		"s3-tls-ca",
+		"",
+		"PEM authorities of the object store's certificate (default: the system's)",
+	)
 	if o.hasCapability(node.CapabilityProxy) {
-		flags.StringVar(&s.applicationTokenFile, "application-token-file", "", "file of the applications' tokens (default: the value of SEGUE_APPLICATION_TOKEN)")
-		flags.StringVar(&s.operatorTokenFile, "operator-token-file", "", "file of the operators' tokens (default: the value of SEGUE_OPERATOR_TOKEN)")
+		flags.StringVar(
+			&s.applicationTokenFile,
+			"application-token-file",
+			"",
+			"file of the applications' tokens (default: the value of SEGUE_APPLICATION_TOKEN)",
+		)
+		flags.StringVar(
+			&s.operatorTokenFile,
+			"operator-token-file",
+			"",
+			"file of the operators' tokens (default: the value of SEGUE_OPERATOR_TOKEN)",
+		)
 		addKeyPairFlags(&s.config.PublicTLS, "public-", "of the --public-listen port")
 	}
 }
@@ -70,7 +100,10 @@ func (o *options) loadTokens() (err error) {
 	if !o.hasCapability(node.CapabilityProxy) {
 		return nil
 	}
-	if s.config.ApplicationTokens, err = security.LoadTokens(s.applicationTokenFile, "SEGUE_APPLICATION_TOKEN"); err != nil {
+	if s.config.ApplicationTokens, err = security.LoadTokens(
+		s.applicationTokenFile,
+		"SEGUE_APPLICATION_TOKEN",
+	); err != nil {
 		return fmt.Errorf("--application-token-file: %w", err)
 	}
 	if s.config.OperatorTokens, err = security.LoadTokens(s.operatorTokenFile, "SEGUE_OPERATOR_TOKEN"); err != nil {
@@ -78,7 +111,9 @@ func (o *options) loadTokens() (err error) {
 	}
 	isSet := []bool{s.config.NodeTokens != nil, s.config.ApplicationTokens != nil, s.config.OperatorTokens != nil}
 	if slices.Contains(isSet, true) && slices.Contains(isSet, false) {
-		return errors.New("a proxy needs all of --application-token-file, --operator-token-file and --node-token-file (or their variables), or none")
+		return errors.New(
+			"a proxy needs all of --application-token-file, --operator-token-file and --node-token-file (or their variables), or none",
+		)
 	}
 	return nil
 }
@@ -107,24 +142,37 @@ type listenerOption struct {
 // listExposedListeners returns the listeners that another machine may reach.
 func (o *options) listExposedListeners() []listenerOption {
 	config := o.security.config
-	listeners := []listenerOption{{"--listen", o.node.ListenAddress, config.NodeTLS}, {"--http-listen", o.node.HTTPListenAddress, config.HTTPTLS}}
+	listeners := []listenerOption{
+		{"--listen", o.node.ListenAddress, config.NodeTLS},
+		{"--http-listen", o.node.HTTPListenAddress, config.HTTPTLS},
+	}
 	if o.hasCapability(node.CapabilityProxy) {
 		listeners = append(listeners, listenerOption{"--public-listen", o.proxy.PublicListenAddress, config.PublicTLS})
 	}
-	return slices.DeleteFunc(listeners, func(listener listenerOption) bool { return security.IsLoopbackAddress(listener.address) })
+	return slices.DeleteFunc(
+		listeners,
+		func(listener listenerOption) bool { return security.IsLoopbackAddress(listener.address) },
+	)
 }
 
 func (o *options) checkListeners() error {
-	if exposed := o.listExposedListeners(); len(exposed) > 0 && !o.node.Security.IsAuthenticationEnabled() && !o.security.insecure {
-		return fmt.Errorf("%s %q is not a loopback address and authentication is off; set tokens (docs/security.md) or pass --insecure",
-			exposed[0].flag, exposed[0].address)
+	if exposed := o.listExposedListeners(); len(exposed) > 0 && !o.node.Security.IsAuthenticationEnabled() &&
+		!o.security.insecure {
+		return fmt.Errorf(
+			"%s %q is not a loopback address and authentication is off; set tokens (docs/security.md) or pass --insecure",
+			exposed[0].flag,
+			exposed[0].address,
+		)
 	}
 	if o.pprofAddress != "" && !security.IsLoopbackAddress(o.pprofAddress) {
 		return fmt.Errorf("--pprof-listen %q is not a loopback address; pprof has no authentication", o.pprofAddress)
 	}
 	host, _, err := net.SplitHostPort(o.node.ListenAddress)
 	if err == nil && o.node.AdvertiseAddress == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		return fmt.Errorf("--listen %q names no host that other nodes can dial; pass --advertise-address", o.node.ListenAddress)
+		return fmt.Errorf(
+			"--listen %q names no host that other nodes can dial; pass --advertise-address",
+			o.node.ListenAddress,
+		)
 	}
 	return nil
 }
@@ -135,7 +183,13 @@ func (o *options) warnOfExposedListeners(logger *slog.Logger) {
 		if !o.node.Security.IsAuthenticationEnabled() {
 			logger.Warn("listening without authentication", "flag", listener.flag, "address", listener.address)
 		} else if carriesTokens && listener.tls == (security.TLSFiles{}) {
-			logger.Warn("listening without TLS; tokens cross the network in plaintext", "flag", listener.flag, "address", listener.address)
+			logger.Warn(
+				"listening without TLS; tokens cross the network in plaintext",
+				"flag",
+				listener.flag,
+				"address",
+				listener.address,
+			)
 		}
 	}
 }

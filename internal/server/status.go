@@ -10,13 +10,15 @@ import (
 
 // addStatusPage serves the leading coordinator's status at / and /status of the HTTP port.
 func addStatusPage(env *node.Env) {
-	page := env.Security.RequireOperator(statuspage.NewHandler(func(ctx context.Context) (*seguepb.ClusterStatus, error) {
-		connection, err := env.GetLeaderConnection()
-		if err != nil {
-			return nil, err
-		}
-		return seguepb.NewAdminClient(connection).GetStatus(ctx, &seguepb.GetStatusRequest{})
-	}))
+	page := env.Security.RequireOperator(
+		statuspage.NewHandler(func(ctx context.Context) (*seguepb.ClusterStatus, error) {
+			connection, err := env.GetLeaderConnection()
+			if err != nil {
+				return nil, err
+			}
+			return seguepb.NewAdminClient(connection).GetStatus(ctx, &seguepb.GetStatusRequest{})
+		}),
+	)
 	env.HTTP.Handle("GET /{$}", page)
 	env.HTTP.Handle("GET /status", page)
 }

@@ -48,7 +48,10 @@ func TestStatusPageIsUnavailableBeforeTheProxyJoins(t *testing.T) {
 	require.NotNil(t, router)
 	for _, path := range []string{"/", "/status"} {
 		response := httptest.NewRecorder()
-		router.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://127.0.0.1"+path, nil))
+		router.ServeHTTP(
+			response,
+			httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://127.0.0.1"+path, nil),
+		)
 		require.Equal(t, http.StatusServiceUnavailable, response.Code, path)
 	}
 }

@@ -39,7 +39,13 @@ func startHeapTrimmer() {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 		for {
 			time.Sleep(syncutil.GetTickDelay(trimCheckInterval))
-			if metrics.Read(samples); trimmer.isTrimDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), node.ReadCPUTime()) {
+			if metrics.Read(
+				samples,
+			); trimmer.isTrimDue(
+				samples[0].Value.Uint64(),
+				samples[1].Value.Uint64(),
+				node.ReadCPUTime(),
+			) {
 				// A pool's contents survive one collection.
 				runtime.GC()
 				debug.FreeOSMemory()
@@ -57,8 +63,11 @@ func (t *heapTrimmer) isTrimDue(liveBytes, allocatedBytes uint64, cpuTime time.D
 		t.idleCheckCount = 0
 		return false
 	}
-	isRepeatDue := t.idleCheckCount >= max(minChecksPerTrim, int(liveBytes/liveBytesPerCheck)) && liveBytes >= minRepeatedTrimBytes && liveBytes <= maxRepeatedTrimBytes
-	if isRepeatDue || allocatedBytes-t.trimmedBytes >= max(minTrimBytes, liveBytes) && t.idleCheckCount%minChecksPerTrim == 0 {
+	isRepeatDue := t.idleCheckCount >= max(minChecksPerTrim, int(liveBytes/liveBytesPerCheck)) &&
+		liveBytes >= minRepeatedTrimBytes &&
+		liveBytes <= maxRepeatedTrimBytes
+	if isRepeatDue ||
+		allocatedBytes-t.trimmedBytes >= max(minTrimBytes, liveBytes) && t.idleCheckCount%minChecksPerTrim == 0 {
 		t.trimmedBytes, t.idleCheckCount = allocatedBytes, 1
 		return true
 	}

@@ -28,7 +28,10 @@ const (
 )
 
 func buildBinaries(t *testing.T, directory string, arguments ...string) {
-	build := exec.CommandContext(t.Context(), "go", append([]string{"build", "-trimpath", "-o", directory + "/"}, arguments...)...)
+	build := exec.CommandContext(
+		t.Context(),
+		"go",
+		append([]string{"build", "-trimpath", "-o", directory + "/"}, arguments...)...)
 	build.Dir, build.Env = moduleRoot, append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -60,8 +63,14 @@ func TestCheckerDetectsEachDefect(t *testing.T) {
 		t.Run(d.name, func(t *testing.T) {
 			t.Parallel()
 			config := verify.Config{
-				Duration: seedDuration, Faults: d.faults, FaultRoles: d.faultRoles,
-				Cluster: localcluster.Config{QueryNodeCount: 3, BinDirectory: buildServers(t, d), DevBinary: filepath.Join(devDirectory, "segue-dev")},
+				Duration:   seedDuration,
+				Faults:     d.faults,
+				FaultRoles: d.faultRoles,
+				Cluster: localcluster.Config{
+					QueryNodeCount: 3,
+					BinDirectory:   buildServers(t, d),
+					DevBinary:      filepath.Join(devDirectory, "segue-dev"),
+				},
 			}
 			if d.faults == nil {
 				config.Faults = []string{"restart-order"}

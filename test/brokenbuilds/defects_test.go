@@ -72,7 +72,8 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleSnapshot},
 	},
 	{
-		name: "collector-keeps-retired-files", path: "internal/control/gc/gc.go",
+		name:            "collector-keeps-retired-files",
+		path:            "internal/control/gc/gc.go",
 		original:        "	p.plan.DeletedKeys = slices.Sorted(maps.Keys(deleted))",
 		replacement:     "	p.plan.DeletedKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(deleted)), func(key string) bool { return key[len(key)-1] == 'n' })",
 		expectedRules:   []history.Rule{history.RuleBucket},
@@ -143,11 +144,13 @@ var defects = []defect{
 		expectedRules: []history.Rule{history.RuleStaleRow, history.RuleDuplicateRow},
 	},
 	{
-		name: "replica-ignores-staleness", path: "internal/storage/wal/readindex.go",
+		name:          "replica-ignores-staleness",
+		path:          "internal/storage/wal/readindex.go",
 		original:      "	samples := *c.getLog(log).readIndexSamples.Load()\n",
 		replacement:   "	samples := *c.getLog(log).readIndexSamples.Load()\n	if len(samples) > 0 {\n		return true\n	}\n",
 		expectedRules: lostWriteRules,
-		faults:        []string{"isolation"}, faultRoles: []string{"query"},
+		faults:        []string{"isolation"},
+		faultRoles:    []string{"query"},
 	},
 	{
 		name: "unknown-outcome-reported-as-refusal", path: "internal/role/proxy/writepath/writer.go",

@@ -21,7 +21,13 @@ func (c *testCluster) runSeguectl(arguments ...string) string {
 }
 
 func (c *testCluster) importRows(name, text string, hasStringKeys bool) {
-	c.runSeguectl("import", bulktest.WriteFile(c.t, text, hasStringKeys, hasStringKeys), "--collection", name, "--create")
+	c.runSeguectl(
+		"import",
+		bulktest.WriteFile(c.t, text, hasStringKeys, hasStringKeys),
+		"--collection",
+		name,
+		"--create",
+	)
 }
 
 // exportRows returns a collection as JSON Lines, and its stored schema.
@@ -43,7 +49,8 @@ func (c *testCluster) requireRows(name, expected string) {
 }
 
 func (c *testCluster) flushCollection(name string) {
-	response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Flush(c.ctx, &milvuspb.FlushRequest{CollectionNames: []string{name}})
+	response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).
+		Flush(c.ctx, &milvuspb.FlushRequest{CollectionNames: []string{name}})
 	require.NoError(c.t, err)
 	require.Zero(c.t, response.GetStatus().GetCode(), response.GetStatus().GetReason())
 }
@@ -59,7 +66,11 @@ func TestAnExportImportsBackIdenticallyWithTokensAndTLS(t *testing.T) {
 			path, copyName := filepath.Join(t.TempDir(), "rows."+format), name+"_"+format
 			require.Contains(t, c.runSeguectl("export", path, "--collection", name), "exported 3000 rows")
 			for range 2 {
-				require.Contains(t, c.runSeguectl("import", path, "--collection", copyName, "--create"), "imported 3000 rows")
+				require.Contains(
+					t,
+					c.runSeguectl("import", path, "--collection", copyName, "--create"),
+					"imported 3000 rows",
+				)
 			}
 			c.requireRows(copyName, text)
 			_, copiedDefinition := c.exportRows(copyName)
@@ -70,7 +81,13 @@ func TestAnExportImportsBackIdenticallyWithTokensAndTLS(t *testing.T) {
 
 func TestEveryExportDuringAnUpgradeHasEachRowOnce(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}}})
+	c := startCluster(
+		t,
+		localcluster.Config{
+			Generation:  1,
+			ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}},
+		},
+	)
 	text := bulktest.FormatRows(0, 40000, 1, false)
 	c.importRows("items", text, false)
 	c.flushCollection("items")

@@ -34,7 +34,11 @@ func newCachingClient(c *testCluster) cachingClient {
 func (c cachingClient) createVersion(name string, isChanged bool) {
 	fields := []*schemapb.FieldSchema{
 		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
-		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: "2"}}},
+		{
+			Name:       "vector",
+			DataType:   schemapb.DataType_FloatVector,
+			TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: "2"}},
+		},
 	}
 	if isChanged {
 		fields[0].Name = "sku"
@@ -42,7 +46,9 @@ func (c cachingClient) createVersion(name string, isChanged bool) {
 	}
 	schema, err := proto.Marshal(&schemapb.CollectionSchema{Fields: fields, EnableDynamicField: true})
 	require.NoError(c.t, err)
-	c.requireSuccess(c.client.CreateCollection(c.ctx, &milvuspb.CreateCollectionRequest{CollectionName: name, Schema: schema}))
+	c.requireSuccess(
+		c.client.CreateCollection(c.ctx, &milvuspb.CreateCollectionRequest{CollectionName: name, Schema: schema}),
+	)
 }
 
 func (c cachingClient) sendDelete(name, filter string) (code int32) {
@@ -112,20 +118,26 @@ func TestRequestFromTheSchemaOfAnEarlierCollectionIsRefused(t *testing.T) {
 	c.createVersion("next", true)
 	require.NoError(t, cluster.admin.CreateSnapshot(c.ctx, "backup", "next"))
 
-	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}))
+	c.requireSuccess(
+		c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}),
+	)
 	c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "next"}))
 	c.requireRefusals("live")
 	require.Zero(t, c.sendDelete("next", "id in [1]"), "this name has had no other schema")
 
 	for _, names := range [][2]string{{"renamed", "previous"}, {"next", "renamed"}} {
-		c.requireSuccess(c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: names[0], NewName: names[1]}))
+		c.requireSuccess(
+			c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: names[0], NewName: names[1]}),
+		)
 	}
 	for _, c.name = range []string{"recreated", "restored"} {
 		c.drop()
 	}
 	c.createVersion("recreated", true)
 	require.NoError(t, cluster.admin.RestoreSnapshot(c.ctx, "backup", "restored"))
-	c.requireSuccess(c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "recreated"}))
+	c.requireSuccess(
+		c.client.AlterAlias(c.ctx, &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "recreated"}),
+	)
 	for _, name := range []string{"renamed", "recreated", "restored", "live"} {
 		c.requireRefusals(name)
 	}
@@ -140,9 +152,13 @@ func TestEarlierSchemaIsKnownAfterAPurgeAndAFailover(t *testing.T) {
 	c.drop()
 	cluster.runSeguectl("collection", "purge", c.name)
 	c.createVersion("renamed", false)
-	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}))
+	c.requireSuccess(
+		c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "renamed"}),
+	)
 	c.requireSuccess(c.client.DropAlias(c.ctx, &milvuspb.DropAliasRequest{Alias: "live"}))
-	c.requireSuccess(c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: "renamed", NewName: "previous"}))
+	c.requireSuccess(
+		c.client.RenameCollection(c.ctx, &milvuspb.RenameCollectionRequest{OldName: "renamed", NewName: "previous"}),
+	)
 
 	cluster.restartNodes(localcluster.RoleCoordinator)
 	for _, name := range []string{"purged", "renamed", "live"} {
@@ -197,7 +213,9 @@ func TestGoClientMayOmitAFieldOfACollectionThatItCreatesAgain(t *testing.T) {
 
 	// The last dropped collection is not the last one with the name.
 	c.drop()
-	c.requireSuccess(c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "items", CollectionName: "without_price"}))
+	c.requireSuccess(
+		c.client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "items", CollectionName: "without_price"}),
+	)
 	c.requireSuccess(c.client.DropAlias(c.ctx, &milvuspb.DropAliasRequest{Alias: "items"}))
 	c.createVersion("items", true)
 	c.requireOmissionOnlyFromNewClient("items")

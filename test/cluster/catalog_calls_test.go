@@ -49,7 +49,10 @@ func TestConcurrentAndRepeatedCatalogCalls(t *testing.T) {
 		}
 		schema, err := proto.Marshal(&schemapb.CollectionSchema{Fields: fields})
 		require.NoError(t, err)
-		_, err = client.CreateCollection(c.ctx, &milvuspb.CreateCollectionRequest{CollectionName: "wide", Schema: schema})
+		_, err = client.CreateCollection(
+			c.ctx,
+			&milvuspb.CreateCollectionRequest{CollectionName: "wide", Schema: schema},
+		)
 		require.NoError(t, err)
 		var calls sync.WaitGroup
 		createdNames := make(chan string, 3*len(fields))

@@ -73,9 +73,13 @@ type sdkProfile struct {
 var (
 	nodeHeaders = []string{"identifier", "5000000000", "client-request-unixmsec", "1"}
 	sdkProfiles = map[string]sdkProfile{
-		"python": {"grpc-python/1.76.0", []string{"client-request-unixmsec", "1"}, []string{"client-request-unixmsec", "2"}},
-		"java":   {userAgent: "grpc-java-netty/1.59.1"},
-		"node":   {"grpc-node-js/1.14.0", nodeHeaders, nodeHeaders},
+		"python": {
+			"grpc-python/1.76.0",
+			[]string{"client-request-unixmsec", "1"},
+			[]string{"client-request-unixmsec", "2"},
+		},
+		"java": {userAgent: "grpc-java-netty/1.59.1"},
+		"node": {"grpc-node-js/1.14.0", nodeHeaders, nodeHeaders},
 		"go": {
 			"", []string{"client-request-unixmsec", "1"},
 			[]string{"client-request-unixmsec", "2", "x-retry-attempty", "1"},
@@ -103,7 +107,10 @@ func TestResentCatalogCallKeepsALaterChange(t *testing.T) {
 	collections := map[string]*collection{}
 	for name, sdk := range sdkProfiles {
 		c.createCollection(name, 1)
-		err := c.sendDrop(c.dialProxy(0, grpc.WithUserAgent(sdk.userAgent), withLostResponse), name, sdk.firstHeaders...)
+		err := c.sendDrop(
+			c.dialProxy(0, grpc.WithUserAgent(sdk.userAgent), withLostResponse),
+			name,
+			sdk.firstHeaders...)
 		require.Equal(t, codes.Unavailable, status.Code(err), err)
 		collections[name] = c.createCollection(name, 1)
 	}
@@ -138,9 +145,10 @@ func TestEqualCatalogCallsWithoutALostResponseAllApply(t *testing.T) {
 	items := c.createCollection("items", 1)
 	setLabel := func(connection *grpc.ClientConn, value string, headers ...string) error {
 		ctx := metadata.AppendToOutgoingContext(c.ctx, headers...)
-		response, err := milvuspb.NewMilvusServiceClient(connection).AlterCollection(ctx, &milvuspb.AlterCollectionRequest{
-			CollectionName: "items", Properties: []*commonpb.KeyValuePair{{Key: "label", Value: value}},
-		})
+		response, err := milvuspb.NewMilvusServiceClient(connection).
+			AlterCollection(ctx, &milvuspb.AlterCollectionRequest{
+				CollectionName: "items", Properties: []*commonpb.KeyValuePair{{Key: "label", Value: value}},
+			})
 		return cmp.Or(err, getStatusError(response))
 	}
 	var clients sync.WaitGroup

@@ -46,7 +46,10 @@ func TestDroppedCollectionIsConvertedAndUndroppedWithItsUnflushedWrites(t *testi
 	items.requireSuccess(listed.GetStatus(), err)
 	require.Empty(t, listed.GetCollectionNames())
 	c.waitForStatus(func(cluster *seguepb.ClusterStatus) bool {
-		return !slices.ContainsFunc(cluster.GetNodes(), func(node *seguepb.NodeStatus) bool { return node.GetReplicaCount() > 0 })
+		return !slices.ContainsFunc(
+			cluster.GetNodes(),
+			func(node *seguepb.NodeStatus) bool { return node.GetReplicaCount() > 0 },
+		)
 	})
 	// This stage needs every log trimmed past the writes, and no file of generation 1.
 	c.upgradeUntil(localcluster.StageConverted)
@@ -80,7 +83,9 @@ func TestProxyWithOldRoutingUsesTheNewTargetOfAnAlias(t *testing.T) {
 	client, proxies := previous.client, c.readState().Proxies
 	alter := &milvuspb.AlterAliasRequest{Alias: "live", CollectionName: "next"}
 	require.Contains(t, next.getRefusal(client.AlterAlias(c.ctx, alter)), "alias not found")
-	next.requireSuccess(client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "previous"}))
+	next.requireSuccess(
+		client.CreateAlias(c.ctx, &milvuspb.CreateAliasRequest{Alias: "live", CollectionName: "previous"}),
+	)
 	for expected, reason := range map[string]string{
 		`has the aliases ["live"]`: next.getRefusal(client.DropCollection(c.ctx, &milvuspb.DropCollectionRequest{CollectionName: "previous"})),
 		`"live" is an alias`:       next.getRefusal(client.DropCollection(c.ctx, &milvuspb.DropCollectionRequest{CollectionName: "live"})),

@@ -49,7 +49,11 @@ func (c *collection) requireSuccess(status *commonpb.Status, err error) {
 }
 
 // dial uses TLS if any of files is set.
-func (c *testCluster) dial(address, token string, files security.TLSFiles, options ...grpc.DialOption) *grpc.ClientConn {
+func (c *testCluster) dial(
+	address, token string,
+	files security.TLSFiles,
+	options ...grpc.DialOption,
+) *grpc.ClientConn {
 	tlsConfig, err := files.LoadClientConfig()
 	require.NoError(c.t, err)
 	transport := insecure.NewCredentials()
@@ -69,7 +73,12 @@ func (c *testCluster) createCollection(name string, shardCount int32) *collectio
 
 func (c *testCluster) createCollectionWithDimension(name string, shardCount int32, dimension int) *collection {
 	state := c.readState()
-	connection := c.dial(state.Endpoint, state.ApplicationToken, security.TLSFiles{CAFile: state.CAFile}, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	connection := c.dial(
+		state.Endpoint,
+		state.ApplicationToken,
+		security.TLSFiles{CAFile: state.CAFile},
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)),
+	)
 	created := &collection{
 		testCluster: c, name: name, client: milvuspb.NewMilvusServiceClient(connection),
 		random: rand.New(rand.NewPCG(1, 2)), versions: map[int64]int64{},
@@ -77,19 +86,32 @@ func (c *testCluster) createCollectionWithDimension(name string, shardCount int3
 	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: name, Fields: []*schemapb.FieldSchema{
 		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
 		{Name: "version", DataType: schemapb.DataType_Int64},
-		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: fmt.Sprint(dimension)}}},
+		{
+			Name:       "vector",
+			DataType:   schemapb.DataType_FloatVector,
+			TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: fmt.Sprint(dimension)}},
+		},
 	}})
 	require.NoError(c.t, err)
-	created.requireSuccess(created.client.CreateCollection(c.ctx, &milvuspb.CreateCollectionRequest{CollectionName: name, Schema: schema, ShardsNum: shardCount}))
+	created.requireSuccess(
+		created.client.CreateCollection(
+			c.ctx,
+			&milvuspb.CreateCollectionRequest{CollectionName: name, Schema: schema, ShardsNum: shardCount},
+		),
+	)
 	created.requireSuccess(created.client.CreateIndex(c.ctx, &milvuspb.CreateIndexRequest{
-		CollectionName: name, FieldName: "vector", ExtraParams: []*commonpb.KeyValuePair{{Key: "metric_type", Value: "L2"}},
+		CollectionName: name,
+		FieldName:      "vector",
+		ExtraParams:    []*commonpb.KeyValuePair{{Key: "metric_type", Value: "L2"}},
 	}))
 	return created
 }
 
 func makeInt64Field(name string, values []int64) *schemapb.FieldData {
 	return &schemapb.FieldData{FieldName: name, Type: schemapb.DataType_Int64, Field: &schemapb.FieldData_Scalars{
-		Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: values}}},
+		Scalars: &schemapb.ScalarField{
+			Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: values}},
+		},
 	}}
 }
 
@@ -103,9 +125,12 @@ func (c *collection) writeRows(rowCount int) {
 		vectors = append(vectors, makeVector(c.lastVersion)...)
 		c.versions[int64(key)] = c.lastVersion
 	}
-	result, err := c.client.Upsert(c.ctx, &milvuspb.UpsertRequest{CollectionName: c.name, NumRows: uint32(rowCount), FieldsData: []*schemapb.FieldData{
-		makeInt64Field("id", keys), makeInt64Field("version", versions), makeVectorField(vectors),
-	}})
+	result, err := c.client.Upsert(
+		c.ctx,
+		&milvuspb.UpsertRequest{CollectionName: c.name, NumRows: uint32(rowCount), FieldsData: []*schemapb.FieldData{
+			makeInt64Field("id", keys), makeInt64Field("version", versions), makeVectorField(vectors),
+		}},
+	)
 	c.requireSuccess(result.GetStatus(), err)
 
 	deletedKeys := c.random.Perm(2 * rowCount)[:rowCount/4]
@@ -133,7 +158,10 @@ func (c *collection) readRecord() *seguepb.CollectionRecord {
 
 // compact requests a merge of each shard.
 func (c *collection) compact() {
-	result, err := c.client.ManualCompaction(c.ctx, &milvuspb.ManualCompactionRequest{CollectionID: int64(c.readRecord().GetId()), CollectionName: c.name})
+	result, err := c.client.ManualCompaction(
+		c.ctx,
+		&milvuspb.ManualCompactionRequest{CollectionID: int64(c.readRecord().GetId()), CollectionName: c.name},
+	)
 	c.requireSuccess(result.GetStatus(), err)
 }
 
@@ -152,7 +180,10 @@ func (c *collection) listSegments() (segments []*seguepb.Segment) {
 func (c *collection) checkRows() {
 	c.t.Helper()
 	result, err := c.client.Query(c.ctx, &milvuspb.QueryRequest{
-		CollectionName: c.name, Expr: "id >= 0", OutputFields: []string{"version", "vector"}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		CollectionName:   c.name,
+		Expr:             "id >= 0",
+		OutputFields:     []string{"version", "vector"},
+		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 	})
 	c.requireSuccess(result.GetStatus(), err)
 	fields := map[string]*schemapb.FieldData{}

@@ -15,7 +15,9 @@ func TestColdStartOfManyShardsReadsEachChunkAFewTimes(t *testing.T) {
 	t.Parallel()
 	const collectionCount, shardCount, replicaCount = 4, 28, 2
 	c := startCluster(t, localcluster.Config{
-		Generation: 1, ReplicaCount: replicaCount, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--flush-interval=1h"}},
+		Generation:   1,
+		ReplicaCount: replicaCount,
+		ServerFlags:  map[string][]string{localcluster.RoleCoordinator: {"--flush-interval=1h"}},
 	})
 	var collections []*collection
 	fileCount := 0
@@ -41,5 +43,12 @@ func TestColdStartOfManyShardsReadsEachChunkAFewTimes(t *testing.T) {
 	}
 	store, err := c.GetStoreStatus(c.ctx)
 	require.NoError(t, err)
-	require.Less(t, int(store.Counters.GetCount), 4*chunkCount+2*replicaCount*fileCount, "%d chunks and %d files", chunkCount, fileCount)
+	require.Less(
+		t,
+		int(store.Counters.GetCount),
+		4*chunkCount+2*replicaCount*fileCount,
+		"%d chunks and %d files",
+		chunkCount,
+		fileCount,
+	)
 }

@@ -60,7 +60,11 @@ func TestImportKeepsRowsThatAreWrittenAfterItsRead(t *testing.T) {
 
 	update := makeOptions("resent", 5, 6)
 	update.FirstKey, update.Replace = new(int64(0)), true
-	interleaving = &interleavingService{MilvusServiceClient: service, isResent: true, writeOtherRows: func() { importRows(update) }}
+	interleaving = &interleavingService{
+		MilvusServiceClient: service,
+		isResent:            true,
+		writeOtherRows:      func() { importRows(update) },
+	}
 	_, err = bulk.Import(c.ctx, interleaving, makeOptions("resent", 1, 2, 3, 4))
 	require.NoError(t, err)
 	c.requireRows("resent", `{"id":0,"vector":[5.0,6.0]}`+"\n"+`{"id":1,"vector":[3.0,4.0]}`+"\n")

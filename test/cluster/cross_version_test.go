@@ -72,7 +72,8 @@ func startPreviousRelease(t *testing.T, generation uint32) *releaseTest {
 	t.Parallel()
 	r := &releaseTest{previousDirectory: directory, everyTypeRows: bulktest.FormatRows(0, 5000, 1, true)}
 	r.testCluster = startCluster(t, localcluster.Config{
-		Generation: generation, Binaries: map[uint32]string{generation: filepath.Join(directory, serverNames[generation])},
+		Generation: generation,
+		Binaries:   map[uint32]string{generation: filepath.Join(directory, serverNames[generation])},
 		ServerFlags: map[string][]string{
 			localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s", "--flush-interval=2s"},
 		},
@@ -91,7 +92,8 @@ func (r *releaseTest) addIndexedCollection(name string) {
 	added.flush()
 	_, err := r.admin.WaitForStatus(r.ctx, func(status *seguepb.ClusterStatus) bool {
 		lacksIndex := func(segment *seguepb.Segment) bool { return len(segment.GetIndexes()) == 0 }
-		return status.GetStorage().GetPendingIndexRowCount() == 0 && !slices.ContainsFunc(added.listSegments(), lacksIndex)
+		return status.GetStorage().GetPendingIndexRowCount() == 0 &&
+			!slices.ContainsFunc(added.listSegments(), lacksIndex)
 	})
 	require.NoError(r.t, err)
 	r.collections = append(r.collections, added)
@@ -163,7 +165,11 @@ func (r *releaseTest) restartNodes(number int, generation uint32, directory stri
 		if isRetired || !strings.HasSuffix(node.ID, fmt.Sprint("-", number)) {
 			continue
 		}
-		if err := r.RestartNode(r.ctx, node.ID, localcluster.NodeOptions{Generation: generation, Wipe: true}); err != nil {
+		if err := r.RestartNode(
+			r.ctx,
+			node.ID,
+			localcluster.NodeOptions{Generation: generation, Wipe: true},
+		); err != nil {
 			return err
 		}
 	}

@@ -130,7 +130,12 @@ func getStatusError(status *commonpb.Status) error {
 func (c *testCluster) insertKey(ctx context.Context, name string, key int64) error {
 	result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Insert(ctx, &milvuspb.InsertRequest{
 		CollectionName: name, NumRows: 1, FieldsData: []*schemapb.FieldData{
-			makeInt64Field("id", []int64{key}), makeInt64Field("version", []int64{key}), makeVectorField(makeVector(key)),
+			makeInt64Field(
+				"id",
+				[]int64{key},
+			),
+			makeInt64Field("version", []int64{key}),
+			makeVectorField(makeVector(key)),
 		},
 	})
 	return errors.Join(err, getStatusError(result.GetStatus()))
@@ -282,7 +287,9 @@ func (image *bucketImage) selectKeys(c *testCluster, itemsID uint64) {
 	require.Len(c.t, image.objects[image.keysByKind["fence"]], chunk.FenceSize)
 	// A chunk's key has no earlier version, but a fence of another owner can take it after its loss.
 	for _, sequence := range []uint64{fenceSequence, chunkSequence} {
-		image.earlierObjects[catalog.FormatChunkKey(0, sequence)] = chunk.EncodeFence(chunk.Identity{Sequence: sequence})
+		image.earlierObjects[catalog.FormatChunkKey(0, sequence)] = chunk.EncodeFence(
+			chunk.Identity{Sequence: sequence},
+		)
 	}
 
 	directory, err := catalog.New(c.store).ReadDirectory(c.ctx)

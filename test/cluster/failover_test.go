@@ -27,7 +27,10 @@ func TestWritesResumeAfterTheLeaderAndALogOwnerFailTogether(t *testing.T) {
 			status, err := c.admin.GetStatus(c.ctx)
 			require.NoError(t, err)
 			leaderIndex := slices.IndexFunc(status.GetNodes(), (*seguepb.NodeStatus).GetLeader)
-			ownerIndex := slices.IndexFunc(status.GetNodes(), func(node *seguepb.NodeStatus) bool { return len(node.GetLogs()) > 0 })
+			ownerIndex := slices.IndexFunc(
+				status.GetNodes(),
+				func(node *seguepb.NodeStatus) bool { return len(node.GetLogs()) > 0 },
+			)
 
 			startTime := time.Now()
 			require.NoError(t, injectFault(c, status.GetNodes()[leaderIndex].GetRegistration().GetId()))

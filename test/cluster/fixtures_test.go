@@ -57,7 +57,12 @@ func (c *testCluster) writeFixtureRows(name string, hasStringKeys bool, files ma
 	deleteRows := func(start, end int) {
 		clear(lines[start:end])
 		response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Delete(c.ctx, &milvuspb.DeleteRequest{
-			CollectionName: name, Expr: fmt.Sprintf("id >= %s and id < %s", bulktest.FormatKey(start, hasStringKeys), bulktest.FormatKey(end, hasStringKeys)),
+			CollectionName: name,
+			Expr: fmt.Sprintf(
+				"id >= %s and id < %s",
+				bulktest.FormatKey(start, hasStringKeys),
+				bulktest.FormatKey(end, hasStringKeys),
+			),
 		})
 		require.NoError(c.t, err)
 		require.EqualValues(c.t, end-start, response.GetDeleteCnt(), response.GetStatus().GetReason())
@@ -66,7 +71,8 @@ func (c *testCluster) writeFixtureRows(name string, hasStringKeys bool, files ma
 	putRows(0, 560, 1)
 	c.flushCollection(name)
 	_, err := c.admin.WaitForStatus(c.ctx, func(status *seguepb.ClusterStatus) bool {
-		return c.countIndexedCollections() > indexedCount && status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
+		return c.countIndexedCollections() > indexedCount && status.GetStorage().GetPendingIndexRowCount() == 0 &&
+			status.GetStorage().GetRunningTaskCount() == 0
 	})
 	require.NoError(c.t, err)
 	putRows(100, 120, 2)
@@ -116,7 +122,11 @@ func TestCreateMissingFixtures(t *testing.T) {
 				t.Skip("the fixture is frozen")
 			}
 			c := startCluster(t, localcluster.Config{Generation: generation, ServerFlags: map[string][]string{
-				localcluster.RoleCoordinator: {"--min-training-rows=500", "--flush-interval=1h", "--gc-grace-period=-1s"},
+				localcluster.RoleCoordinator: {
+					"--min-training-rows=500",
+					"--flush-interval=1h",
+					"--gc-grace-period=-1s",
+				},
 			}})
 			files := map[string][]byte{}
 			for name, hasStringKeys := range fixtureCollections {
@@ -181,7 +191,13 @@ func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
 			archive, err := zip.OpenReader(formatFixturePath(generation))
 			require.NoError(t, err)
 			defer archive.Close()
-			c := startCluster(t, localcluster.Config{Generation: generation, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}}})
+			c := startCluster(
+				t,
+				localcluster.Config{
+					Generation:  generation,
+					ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}},
+				},
+			)
 			c.loadFixture(archive, generation)
 			report, err := inspect.CheckBucket(c.ctx, c.store)
 			require.NoError(t, err)
@@ -228,10 +244,20 @@ func (c *testCluster) checkNearestRows(name, expected string) {
 		}})
 		require.NoError(c.t, err)
 		response, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Search(c.ctx, &milvuspb.SearchRequest{
-			CollectionName: name, Nq: 1, SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
-			SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: "1"}, {Key: "anns_field", Value: "vector"}},
+			CollectionName: name,
+			Nq:             1,
+			SearchInput:    &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
+			SearchParams:   []*commonpb.KeyValuePair{{Key: "topk", Value: "1"}, {Key: "anns_field", Value: "vector"}},
 		})
 		require.NoError(c.t, err)
-		require.Equal(c.t, []float32{0}, response.GetResults().GetScores(), "%s: line %d: %s", name, index+1, response.GetStatus().GetReason())
+		require.Equal(
+			c.t,
+			[]float32{0},
+			response.GetResults().GetScores(),
+			"%s: line %d: %s",
+			name,
+			index+1,
+			response.GetStatus().GetReason(),
+		)
 	}
 }

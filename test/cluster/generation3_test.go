@@ -20,9 +20,12 @@ func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	c := startCluster(t, localcluster.Config{Generation: 1, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
-		localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s"},
-	}})
+	c := startCluster(
+		t,
+		localcluster.Config{Generation: 1, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
+			localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s"},
+		}},
+	)
 	items := c.createCollection("items", 2)
 	items.writeRows(500)
 	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "oldest", "items"))

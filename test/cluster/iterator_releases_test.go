@@ -28,7 +28,9 @@ func (c *collection) iterateSearch(batchSize int, clients ...milvuspb.MilvusServ
 	parameters := map[string]string{"topk": fmt.Sprint(batchSize), "search_iter_v2": "true"}
 	for pageIndex := 0; ; pageIndex++ {
 		request := &milvuspb.SearchRequest{
-			CollectionName: c.name, Nq: 1, SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
+			CollectionName: c.name,
+			Nq:             1,
+			SearchInput:    &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
 		}
 		for key, value := range parameters {
 			request.SearchParams = append(request.SearchParams, &commonpb.KeyValuePair{Key: key, Value: value})
@@ -50,7 +52,8 @@ func TestSearchIteratorMovesToAndFromAPreviousRelease(t *testing.T) {
 	t.Parallel()
 	const generation = localcluster.OldGeneration
 	r := &releaseTest{testCluster: startCluster(t, localcluster.Config{
-		Generation: generation, Binaries: map[uint32]string{generation: filepath.Join(directory, serverNames[generation])},
+		Generation: generation,
+		Binaries:   map[uint32]string{generation: filepath.Join(directory, serverNames[generation])},
 	})}
 	items, ties := r.createCollection("items", 2), r.createCollection("ties", 2)
 	items.writeRows(400)

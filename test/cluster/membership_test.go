@@ -53,8 +53,13 @@ func (c *testCluster) waitForRegistrations(expectedValue string) {
 func newServerCommand(ctx context.Context, t *testing.T, role, etcd string, store localcluster.ObjectStore) *exec.Cmd {
 	command := exec.CommandContext(ctx, filepath.Join(binDirectory, "segue"), role)
 	command.Env = []string{
-		"SEGUE_ID=extra", "SEGUE_CACHE_DIR=" + t.TempDir(), "SEGUE_ETCD=" + etcd, "SEGUE_S3_ENDPOINT=" + store.Endpoint,
-		"SEGUE_S3_BUCKET=" + store.Bucket, "SEGUE_S3_ACCESS_KEY=" + store.AccessKey, "SEGUE_S3_SECRET_KEY=" + store.SecretKey,
+		"SEGUE_ID=extra",
+		"SEGUE_CACHE_DIR=" + t.TempDir(),
+		"SEGUE_ETCD=" + etcd,
+		"SEGUE_S3_ENDPOINT=" + store.Endpoint,
+		"SEGUE_S3_BUCKET=" + store.Bucket,
+		"SEGUE_S3_ACCESS_KEY=" + store.AccessKey,
+		"SEGUE_S3_SECRET_KEY=" + store.SecretKey,
 	}
 	return command
 }
@@ -74,7 +79,13 @@ func TestClustersThatShareEtcdOrABucketRefuseToMix(t *testing.T) {
 	items := first.createCollection("items", 1)
 	items.writeRows(200)
 	requireRefusal := func(etcdOwner, bucketOwner *testCluster, expected string) {
-		output, err := newServerCommand(first.ctx, t, "coordinator", etcdOwner.readState().Etcd, bucketOwner.readState().ObjectStore).CombinedOutput()
+		output, err := newServerCommand(
+			first.ctx,
+			t,
+			"coordinator",
+			etcdOwner.readState().Etcd,
+			bucketOwner.readState().ObjectStore,
+		).CombinedOutput()
 		require.EqualError(t, err, "exit status 77", "%s", output)
 		require.Regexp(t, "etcd and the bucket belong to different clusters: .*"+expected, string(output))
 	}
@@ -126,7 +137,13 @@ func TestAnEmptyEtcdReplacesALostOneWithoutAnOperator(t *testing.T) {
 
 func TestAnOldNodeThatWasPausedDuringFinalizationExitsWhenItResumes(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--crash-grace-period=1s"}}})
+	c := startCluster(
+		t,
+		localcluster.Config{
+			Generation:  1,
+			ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--crash-grace-period=1s"}},
+		},
+	)
 	items := c.createCollection("items", 2)
 	c.upgradeUntil(localcluster.StageRestarted)
 	id, err := c.AddNode(c.ctx, localcluster.RoleIndex, localcluster.NodeOptions{Generation: 1})

@@ -30,7 +30,12 @@ func TestDocumentedMetricsAreExportedAndReflectTheStoredData(t *testing.T) {
 		`segue_segments{version="2"}`, `segue_stored_bytes{version="2"}`, "segue_conversion_complete",
 		"segue_background_budget_bytes_per_second", "segue_proxy_written_rows_total", "segue_log_active_logs",
 	} {
-		require.True(t, regexp.MustCompile(`\n`+regexp.QuoteMeta(series)+` [1-9]`).MatchString(exported), "%s is absent or 0", series)
+		require.True(
+			t,
+			regexp.MustCompile(`\n`+regexp.QuoteMeta(series)+` [1-9]`).MatchString(exported),
+			"%s is absent or 0",
+			series,
+		)
 	}
 	page, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)

@@ -25,7 +25,13 @@ import (
 
 // makeMinimalConfig has one node of each role.
 func makeMinimalConfig() localcluster.Config {
-	return localcluster.Config{CoordinatorCount: 1, ProxyCount: 1, QueryNodeCount: 1, DataNodeCount: 1, StreamNodeCount: 1}
+	return localcluster.Config{
+		CoordinatorCount: 1,
+		ProxyCount:       1,
+		QueryNodeCount:   1,
+		DataNodeCount:    1,
+		StreamNodeCount:  1,
+	}
 }
 
 func TestLastNodeOfARoleStopsOnlyOnASecondSIGTERMOrASIGINT(t *testing.T) {
@@ -42,7 +48,9 @@ func TestLastNodeOfARoleStopsOnlyOnASecondSIGTERMOrASIGINT(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, node.Signal(signals[0]))
 		if len(signals) > 1 {
-			c.waitForStatus(func(cluster *seguepb.ClusterStatus) bool { return admin.FindNode(cluster, id).GetDrainBlocker() != "" })
+			c.waitForStatus(
+				func(cluster *seguepb.ClusterStatus) bool { return admin.FindNode(cluster, id).GetDrainBlocker() != "" },
+			)
 			items.writeRows(100)
 			items.checkRows()
 			require.True(t, node.IsRunning(), id)
@@ -69,7 +77,12 @@ func TestOnlyAReplicaNumberAboveOneSetsTheReplicaCount(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, refusal.GetReason(), "replica_number is 4, but the cluster has 3 query nodes")
 	for _, step := range []struct{ requested, stored, assigned uint32 }{{1, 0, 2}, {3, 3, 3}, {1, 3, 3}, {2, 2, 2}} {
-		items.requireSuccess(items.client.LoadCollection(c.ctx, &milvuspb.LoadCollectionRequest{CollectionName: "items", ReplicaNumber: int32(step.requested)}))
+		items.requireSuccess(
+			items.client.LoadCollection(
+				c.ctx,
+				&milvuspb.LoadCollectionRequest{CollectionName: "items", ReplicaNumber: int32(step.requested)},
+			),
+		)
 		require.Equal(t, step.stored, items.readRecord().GetReplicaCount())
 		c.waitForStatus(func(cluster *seguepb.ClusterStatus) bool {
 			var replicaCount uint32
@@ -135,12 +148,18 @@ func TestEachKindOfTokenRotatesWithRollingRestarts(t *testing.T) {
 	}
 	requireCode := func(tokens map[string]string, expected codes.Code) {
 		t.Helper()
-		_, err := milvuspb.NewMilvusServiceClient(c.dial(state.Endpoint, tokens["application"], files)).GetVersion(c.ctx, &milvuspb.GetVersionRequest{})
+		_, err := milvuspb.NewMilvusServiceClient(c.dial(state.Endpoint, tokens["application"], files)).
+			GetVersion(c.ctx, &milvuspb.GetVersionRequest{})
 		require.Equal(t, expected, status.Code(err), "application token: %v", err)
 		for kind, address := range map[string]string{"operator": state.Endpoint, "node": state.Nodes[0].Address} {
 			// The token is checked first, so an accepted one gets the error of the unknown method.
 			connection := c.dial(address, tokens[kind], files, c.readIdentity().GetDialOption())
-			err := connection.Invoke(c.ctx, "/segue.Admin/Unknown", &seguepb.GetStatusRequest{}, &seguepb.ClusterStatus{})
+			err := connection.Invoke(
+				c.ctx,
+				"/segue.Admin/Unknown",
+				&seguepb.GetStatusRequest{},
+				&seguepb.ClusterStatus{},
+			)
 			require.Equal(t, cmp.Or(expected, codes.Unimplemented), status.Code(err), "%s token: %v", kind, err)
 		}
 	}

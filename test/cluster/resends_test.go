@@ -69,7 +69,11 @@ func TestKeyedResendAfterAnAliasChangeIsNotAppliedToTheNewTarget(t *testing.T) {
 	c := startCluster(t, makeMinimalConfig())
 	const rows = `"data":[{"vector":[1,2],"label":1},{"vector":[1,3],"label":2}]}`
 	for _, name := range []string{"first", "second"} {
-		c.requireRESTData("collections/create", "", fmt.Sprintf(`{"collectionName":%q,"dimension":2,"autoID":true}`, name))
+		c.requireRESTData(
+			"collections/create",
+			"",
+			fmt.Sprintf(`{"collectionName":%q,"dimension":2,"autoID":true}`, name),
+		)
 	}
 	c.requireRESTData("entities/insert", "", `{"collectionName":"second",`+rows)
 	c.requireRESTData("aliases/create", "", `{"collectionName":"first","aliasName":"live"}`)
@@ -188,7 +192,11 @@ func TestKeyedResendIsFoundInACollectionThatWasPurgedBeforeTheProxyStarted(t *te
 func (c *testCluster) checkResendsAfterDrop(afterDrop func()) {
 	createWithRow := func() {
 		c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2}`)
-		c.requireRESTData("entities/insert", "", `{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":1}]}`)
+		c.requireRESTData(
+			"entities/insert",
+			"",
+			`{"collectionName":"items","data":[{"id":1,"vector":[1,2],"label":1}]}`,
+		)
 	}
 	calls := [][2]string{
 		{"entities/delete", `{"collectionName":"items","filter":"label == 1"}`},

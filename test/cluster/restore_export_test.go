@@ -50,7 +50,8 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 
 	t.Run("generated index name", func(t *testing.T) {
 		path, _ := writeExport(t, exportFixture{
-			keyName: "id", extraFields: `{"name": "meta", "dataType": "JSON", "nullable": true},`,
+			keyName:     "id",
+			extraFields: `{"name": "meta", "dataType": "JSON", "nullable": true},`,
 			indexes: `{"name": "meta/color", "field": "meta", "parameters": [{"key": "json_path", "value": "meta['color']"}]},
 				{"name": "meta", "field": "meta", "parameters": [{"key": "json_path", "value": "meta['size']"}]},` + vectorIndex,
 		})
@@ -59,7 +60,10 @@ func TestExportOfAnyCollectionRestores(t *testing.T) {
 		require.Equal(t, `["meta","meta/color","vector"]`, queryDefinition("paths", "indexes.#.name"))
 	})
 	t.Run("invalid index", func(t *testing.T) {
-		path, _ := writeExport(t, exportFixture{keyName: "id", indexes: strings.Replace(vectorIndex, "IP", "HAMMING", 1)})
+		path, _ := writeExport(
+			t,
+			exportFixture{keyName: "id", indexes: strings.Replace(vectorIndex, "IP", "HAMMING", 1)},
+		)
 		for range 2 {
 			output, err := c.trySeguectl("import", path, "--collection", "invalid", "--create")
 			require.Error(t, err, output)

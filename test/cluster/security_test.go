@@ -62,7 +62,11 @@ func startTLSServices(t *testing.T) localcluster.ExternalServices {
 		security.TLSFiles{CertificateFile: files.CertificateFile, KeyFile: files.KeyFile})
 	return localcluster.ExternalServices{
 		Store: localcluster.ObjectStore{
-			Endpoint: "https://" + storeAddress, Bucket: store.Bucket, AccessKey: store.AccessKey, SecretKey: store.SecretKey, CAFile: files.CAFile,
+			Endpoint:  "https://" + storeAddress,
+			Bucket:    store.Bucket,
+			AccessKey: store.AccessKey,
+			SecretKey: store.SecretKey,
+			CAFile:    files.CAFile,
 		},
 		Etcd: startTLSTerminator(t, backends.Etcd, "h2", files), EtcdTLS: files,
 	}
@@ -75,7 +79,10 @@ func listMethods(t *testing.T, prefix string) (names []string) {
 			service := file.Services().Get(serviceIndex)
 			for methodIndex := range service.Methods().Len() {
 				if strings.HasPrefix(string(service.FullName()), prefix) {
-					names = append(names, "/"+string(service.FullName())+"/"+string(service.Methods().Get(methodIndex).Name()))
+					names = append(
+						names,
+						"/"+string(service.FullName())+"/"+string(service.Methods().Get(methodIndex).Name()),
+					)
 				}
 			}
 		}
@@ -114,7 +121,8 @@ func (c *secureCluster) checkPublicPort() {
 	c.requireRefusal(dialPublic(c.state.ApplicationToken), "segue.Admin", codes.PermissionDenied)
 	c.requireRefusal(c.dial(c.state.Endpoint, c.state.Token, security.TLSFiles{}), "segue.Admin", codes.Unavailable)
 	for _, token := range []string{c.state.ApplicationToken, "root:" + c.state.ApplicationToken, c.state.Token} {
-		response, err := milvuspb.NewMilvusServiceClient(dialPublic(token)).ShowCollections(c.ctx, &milvuspb.ShowCollectionsRequest{})
+		response, err := milvuspb.NewMilvusServiceClient(dialPublic(token)).
+			ShowCollections(c.ctx, &milvuspb.ShowCollectionsRequest{})
 		require.NoError(c.t, err)
 		require.Equal(c.t, []string{"items"}, response.GetCollectionNames())
 	}
@@ -174,12 +182,19 @@ func (c *testCluster) findLeader() *localcluster.Node {
 func (c *testCluster) sendHTTP(method, url, token string) (statusCode int, body string) {
 	tlsConfig, err := c.readState().LoadTLSConfig()
 	require.NoError(c.t, err)
-	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(map[string]string{http.MethodPost: "{}"}[method]))
+	request, err := http.NewRequestWithContext(
+		c.ctx,
+		method,
+		url,
+		strings.NewReader(map[string]string{http.MethodPost: "{}"}[method]),
+	)
 	require.NoError(c.t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := (&http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true, DisableKeepAlives: true}).RoundTrip(
+		request,
+	)
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
@@ -224,7 +239,8 @@ func (c *secureCluster) checkREST() {
 
 func (c *secureCluster) checkOperatorCommand() {
 	runCommand := func(arguments ...string) (string, error) {
-		output, err := exec.CommandContext(c.ctx, filepath.Join(binDirectory, "seguectl"), append(arguments, "--dir", c.Directory())...).CombinedOutput()
+		output, err := exec.CommandContext(c.ctx, filepath.Join(binDirectory, "seguectl"), append(arguments, "--dir", c.Directory())...).
+			CombinedOutput()
 		c.responses.Write(output)
 		return string(output), err
 	}
@@ -232,7 +248,13 @@ func (c *secureCluster) checkOperatorCommand() {
 		output, err := runCommand(arguments...)
 		require.NoError(c.t, err, output)
 	}
-	output, err := runCommand("upgrade", "finalize", "--yes", "--token-file", filepath.Join(c.GetSecretsDirectory(), "application-token"))
+	output, err := runCommand(
+		"upgrade",
+		"finalize",
+		"--yes",
+		"--token-file",
+		filepath.Join(c.GetSecretsDirectory(), "application-token"),
+	)
 	require.Error(c.t, err)
 	require.Contains(c.t, output, "needs an operator token")
 }
@@ -248,15 +270,25 @@ func (c *secureCluster) checkNoSecretWasWritten() {
 	require.Contains(c.t, c.responses.String(), `"msg":"node started"`)
 	for index, secret := range []string{c.state.Token, c.state.ApplicationToken, c.nodeToken, wrongToken, c.state.ObjectStore.SecretKey, "PRIVATE KEY"} {
 		require.False(c.t, strings.Contains(c.responses.String(), secret), "secret %d", index)
-		require.False(c.t, strings.Contains(c.responses.String(), security.EncodeToken(secret)), "secret %d in base64", index)
+		require.False(
+			c.t,
+			strings.Contains(c.responses.String(), security.EncodeToken(secret)),
+			"secret %d in base64",
+			index,
+		)
 	}
 }
 
 func TestSecureClusterRefusesWrongCredentialsOnBothGenerations(t *testing.T) {
 	t.Parallel()
 	c := &secureCluster{testCluster: startCluster(t, localcluster.Config{
-		Generation: 1, Secure: true, External: startTLSServices(t),
-		ServerFlags: map[string][]string{localcluster.AllRoles: {"--log-level=debug"}, localcluster.RoleCoordinator: {"--gc-grace-period=-1s"}},
+		Generation: 1,
+		Secure:     true,
+		External:   startTLSServices(t),
+		ServerFlags: map[string][]string{
+			localcluster.AllRoles:        {"--log-level=debug"},
+			localcluster.RoleCoordinator: {"--gc-grace-period=-1s"},
+		},
 	})}
 	nodeTokens, err := security.LoadTokens(filepath.Join(c.GetSecretsDirectory(), "node-token"), "")
 	require.NoError(t, err)

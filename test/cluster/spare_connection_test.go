@@ -47,7 +47,13 @@ func TestFirstRESTCallOnASpareConnectionFollowsTheCallsSinceItsAccept(t *testing
 	t.Parallel()
 	c := startCluster(t, makeMinimalConfig())
 	c.requireRESTData("collections/create", "", `{"collectionName":"items","dimension":2,"params":{"shardsNum":4}}`)
-	requireUpsert, requireDelete, requireDrop := c.openSpareConnection(t), c.openSpareConnection(t), c.openSpareConnection(t)
+	requireUpsert, requireDelete, requireDrop := c.openSpareConnection(
+		t,
+	), c.openSpareConnection(
+		t,
+	), c.openSpareConnection(
+		t,
+	)
 	time.Sleep(restStallDuration)
 
 	c.requireRESTData("entities/upsert", "", formatUpsertBody(1, 1))

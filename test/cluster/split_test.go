@@ -33,21 +33,35 @@ func (c *collection) searchUntilCancelled(ctx context.Context) error {
 	const resultCount = 100
 	for version := int64(0); ctx.Err() == nil; version++ {
 		queries, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-			{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{column.Cast[byte](makeVector(version))}},
+			{
+				Tag:    "$0",
+				Type:   commonpb.PlaceholderType_FloatVector,
+				Values: [][]byte{column.Cast[byte](makeVector(version))},
+			},
 		}})
 		if err != nil {
 			return err
 		}
 		result, err := c.client.Search(c.ctx, &milvuspb.SearchRequest{
-			CollectionName: c.name, Nq: 1, SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
-			SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(resultCount)}}, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
+			CollectionName: c.name,
+			Nq:             1,
+			SearchInput:    &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
+			SearchParams: []*commonpb.KeyValuePair{
+				{Key: "topk", Value: fmt.Sprint(resultCount)},
+			},
+			ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
 		})
 		if err != nil {
 			return fmt.Errorf("search %d: %w", version, err)
 		}
 		keys := slices.Compact(slices.Sorted(slices.Values(result.GetResults().GetIds().GetIntId().GetData())))
 		if len(keys) != resultCount {
-			return fmt.Errorf("search %d has %d distinct keys and the status %v", version, len(keys), result.GetStatus())
+			return fmt.Errorf(
+				"search %d has %d distinct keys and the status %v",
+				version,
+				len(keys),
+				result.GetStatus(),
+			)
 		}
 		time.Sleep(2 * time.Millisecond)
 	}
@@ -69,7 +83,12 @@ func (c *collection) growDuring(rowCount, shardCount int, operation func() error
 func TestShardsSplitUnderLoadAcrossUpgradeAndRollback(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{
-		localcluster.RoleCoordinator: {"--split-rows=1000", "--flush-interval=500ms", "--min-training-rows=1000", "--gc-grace-period=-1s"},
+		localcluster.RoleCoordinator: {
+			"--split-rows=1000",
+			"--flush-interval=500ms",
+			"--min-training-rows=1000",
+			"--gc-grace-period=-1s",
+		},
 	}})
 	items := c.createCollection("items", 1)
 	items.writeRows(500)

@@ -138,7 +138,10 @@ func (s *storedData) collectGarbage(purgedName string) {
 	prefix := catalog.FormatDataPrefix(s.getCollectionID(purgedName))
 	s.requireRESTData("collections/drop", "", fmt.Sprintf(`{"collectionName":%q}`, purgedName))
 	s.runSeguectl("collection", "purge", purgedName)
-	s.waitUntil("the garbage is deleted", func() bool { return len(s.listKeys(prefix))+len(s.listKeys(replacedKey)) == 0 })
+	s.waitUntil(
+		"the garbage is deleted",
+		func() bool { return len(s.listKeys(prefix))+len(s.listKeys(replacedKey)) == 0 },
+	)
 }
 
 func TestDataOfEveryReleaseOpensAfterAFullStop(t *testing.T) {

@@ -57,7 +57,10 @@ func TestNodeExitsInAClusterOfAnUnsupportedRelease(t *testing.T) {
 
 func TestLateNodesOfAnUnsupportedReleaseGetNoWorkAndBlockNoRestart(t *testing.T) {
 	runForEachUnsupportedRelease(t, func(t *testing.T, directory string) {
-		c := startCluster(t, localcluster.Config{CoordinatorCount: 3, ProxyCount: 3, QueryNodeCount: 3, StreamNodeCount: 3})
+		c := startCluster(
+			t,
+			localcluster.Config{CoordinatorCount: 3, ProxyCount: 3, QueryNodeCount: 3, StreamNodeCount: 3},
+		)
 		items := c.createCollection("items", 2)
 		items.writeRows(100)
 		leaderID, lateIDs := c.findLeader().ID, []string{"proxy-3", "query-3", "stream-3", "data-2", "coordinator-3"}

@@ -51,7 +51,13 @@ func (c *testCluster) getSegmentVersions() []uint32 {
 
 func TestGeneration2RecoversAMixedLogWithoutRewritingIt(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Generation: 1, ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--flush-interval=1h"}}})
+	c := startCluster(
+		t,
+		localcluster.Config{
+			Generation:  1,
+			ServerFlags: map[string][]string{localcluster.RoleCoordinator: {"--flush-interval=1h"}},
+		},
+	)
 	// A paused conversion does not flush and trim the old records.
 	_, err := c.admin.SetConversionPaused(c.ctx, true)
 	require.NoError(t, err)
@@ -124,7 +130,8 @@ func TestRollbackOntoEmptyCachesThenUpgradeToTheEnd(t *testing.T) {
 				return false
 			}
 		}
-		return rowCount == len(items.versions) && status.GetStorage().GetPendingIndexRowCount() == 0 && status.GetStorage().GetRunningTaskCount() == 0
+		return rowCount == len(items.versions) && status.GetStorage().GetPendingIndexRowCount() == 0 &&
+			status.GetStorage().GetRunningTaskCount() == 0
 	})
 	require.NoError(t, err, "the new binaries must compact and index every segment")
 	compacted := items.listSegments()
@@ -136,8 +143,14 @@ func TestRollbackOntoEmptyCachesThenUpgradeToTheEnd(t *testing.T) {
 	require.NoError(t, c.Rollback(c.ctx, localcluster.UpgradeOptions{WipeCaches: true}))
 	items.checkRows()
 	require.Equal(t, []uint32{1}, c.getSegmentVersions())
-	require.True(t, slices.ContainsFunc(items.listSegments(), func(segment *seguepb.Segment) bool { return segment.GetId() == compacted[0].GetId() }),
-		"the old binaries must have served a segment and an index of the new ones")
+	require.True(
+		t,
+		slices.ContainsFunc(
+			items.listSegments(),
+			func(segment *seguepb.Segment) bool { return segment.GetId() == compacted[0].GetId() },
+		),
+		"the old binaries must have served a segment and an index of the new ones",
+	)
 
 	// No write follows, so only the conversion trigger selects the segments.
 	c.upgradeUntil(localcluster.StageConverted)

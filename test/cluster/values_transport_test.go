@@ -248,7 +248,11 @@ type modelTransport interface {
 type restTransport struct{ *modelCollection }
 
 func (r restTransport) formatFilter(filter valuemodel.Filter) string {
-	return fmt.Sprintf(`"filter":%s,"exprParams":%s`, valuemodel.Format(filter.Text), valuemodel.Format(filter.Templates))
+	return fmt.Sprintf(
+		`"filter":%s,"exprParams":%s`,
+		valuemodel.Format(filter.Text),
+		valuemodel.Format(filter.Templates),
+	)
 }
 
 func (r restTransport) queryRows(filter valuemodel.Filter, outputField string) (rows []valuemodel.Row) {
@@ -322,7 +326,10 @@ func (g grpcTransport) queryRows(filter valuemodel.Filter, outputField string) (
 
 func (g grpcTransport) decodeCells(data *schemapb.FieldData) (cells []any) {
 	if arrays := data.GetScalars().GetArrayData(); arrays != nil {
-		return g.decodeScalars(valuemodel.Field{Type: arrays.GetElementType().String(), IsArray: true}, data.GetScalars())
+		return g.decodeScalars(
+			valuemodel.Field{Type: arrays.GetElementType().String(), IsArray: true},
+			data.GetScalars(),
+		)
 	}
 	if data.GetVectors() == nil {
 		return g.decodeScalars(valuemodel.Field{Type: data.GetType().String()}, data.GetScalars())
@@ -339,9 +346,12 @@ func (g grpcTransport) searchKeys(filter valuemodel.Filter, limit int) (keys []a
 	}})
 	require.NoError(g.t, err)
 	result, err := g.client.Search(g.ctx, &milvuspb.SearchRequest{
-		CollectionName: g.name, Dsl: filter.Text, ExprTemplateValues: g.encodeTemplates(filter), UseDefaultConsistency: true,
-		SearchInput:  &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
-		SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(limit)}},
+		CollectionName:        g.name,
+		Dsl:                   filter.Text,
+		ExprTemplateValues:    g.encodeTemplates(filter),
+		UseDefaultConsistency: true,
+		SearchInput:           &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: queries},
+		SearchParams:          []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(limit)}},
 	})
 	g.requireSuccess(result.GetStatus(), err)
 	for _, key := range result.GetResults().GetIds().GetIntId().GetData() {

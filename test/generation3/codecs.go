@@ -59,7 +59,11 @@ func (c segmentCodec) Encode(schema *seguepb.Schema, rows column.Batch) ([]segme
 	return c.EncodeInto(new(segment.Buffer), schema, rows)
 }
 
-func (c segmentCodec) EncodeInto(buffer *segment.Buffer, schema *seguepb.Schema, rows column.Batch) ([]segment.File, error) {
+func (c segmentCodec) EncodeInto(
+	buffer *segment.Buffer,
+	schema *seguepb.Schema,
+	rows column.Batch,
+) ([]segment.File, error) {
 	files, err := c.Codec.EncodeInto(buffer, schema, rows)
 	for index, file := range files {
 		files[index] = segment.File{Suffix: file.Suffix + ".deflate", Data: compressObject(c.Kind(), file.Data)}

@@ -19,7 +19,12 @@ import (
 
 func main() {
 	// The index and tombstone formats stay at version 2, and no codec of version 1 is linked.
-	format.Generations[3] = format.Versions{format.KindSegment: 3, format.KindRecord: 3, format.KindIndex: 2, format.KindTombstone: 2}
+	format.Generations[3] = format.Versions{
+		format.KindSegment:   3,
+		format.KindRecord:    3,
+		format.KindIndex:     2,
+		format.KindTombstone: 2,
+	}
 	server.Main(server.Binary{
 		Name:       "generation3",
 		Generation: 3,

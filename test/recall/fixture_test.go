@@ -285,7 +285,10 @@ func (c *collection) searchShards(
 		adjust(search)
 	}
 	options := ivf.RankOptions{
-		K: resultCount, ProbeCount: int(search.ProbeCount), Effort: ivf.Effort(search.Effort), Filtered: expression != nil,
+		K:          resultCount,
+		ProbeCount: int(search.ProbeCount),
+		Effort:     ivf.Effort(search.Effort),
+		Filtered:   expression != nil,
 	}
 	search.Probes = [][]byte{c.codebook.Rank(nil, query, options)}
 	for _, replica := range c.replicas {
@@ -307,7 +310,9 @@ func (c *collection) countReadBytes() (byteCount int) {
 	dimension := c.codebook.Dimension()
 	for _, replica := range c.replicas {
 		work := replica.GetSearchStatistics()
-		byteCount += work.ScannedCodes*rabitq.GetCodeRowSize(dimension) + work.RefinedRows*(c.codebook.CodeDimension+8) +
+		byteCount += work.ScannedCodes*rabitq.GetCodeRowSize(
+			dimension,
+		) + work.RefinedRows*(c.codebook.CodeDimension+8) +
 			work.ExactRows*4*dimension
 	}
 	return byteCount

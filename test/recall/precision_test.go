@@ -49,7 +49,10 @@ func TestRecallHoldsIfDistancesLeaveTheFloat32Range(t *testing.T) {
 			}
 			c := newCollection(t, collectionConfig{metric: metric, vectors: vectors})
 			for _, isExact := range []bool{false, true} {
-				result := c.measureSearches(queries, searchCase{adjust: func(search *seguepb.Search) { search.Exact = isExact }})
+				result := c.measureSearches(
+					queries,
+					searchCase{adjust: func(search *seguepb.Search) { search.Exact = isExact }},
+				)
 				assertRecall(t, result, fmt.Sprintf("%v, factor %v, exact %v", metric, factor, isExact))
 			}
 		}
@@ -67,8 +70,15 @@ func TestIteratorPageSelectsRowsOfEqualScoreByKey(t *testing.T) {
 	defer view.Release()
 	for _, iteration := range []*seguepb.Iteration{nil, {Id: 1}} {
 		response := executor.Execute(t.Context(), []*shard.View{view}, &seguepb.ReadRequest{
-			Limit: 10, RequiredFeatures: uint64(feature.Float64Ranking), Iteration: iteration,
-			Search: &seguepb.Search{FieldId: vectorFieldID, Metric: metricL2, Vectors: make([]byte, 4*dimension), Exact: true},
+			Limit:            10,
+			RequiredFeatures: uint64(feature.Float64Ranking),
+			Iteration:        iteration,
+			Search: &seguepb.Search{
+				FieldId: vectorFieldID,
+				Metric:  metricL2,
+				Vectors: make([]byte, 4*dimension),
+				Exact:   true,
+			},
 		})
 		require.Equal(t, slices.Repeat([]float32{1}, 10), response.GetDistances())
 		require.Equal(t, iteration != nil, slices.IsSorted(column.Cast[int64](response.GetColumns()[0].GetData())))

@@ -285,7 +285,10 @@ func TestRecallHoldsForTenantsOfAFewTightClusters(t *testing.T) {
 	}
 	c := newCollection(t, collectionConfig{metric: metricL2, vectors: vectors, tags: tags, shardCount: 2})
 	for tenant := range int64(10) {
-		s := searchCase{filter: fmt.Sprint("tag == ", tenant), matchesTag: func(tag int64) bool { return tag == tenant }}
+		s := searchCase{
+			filter:     fmt.Sprint("tag == ", tenant),
+			matchesTag: func(tag int64) bool { return tag == tenant },
+		}
 		assertRecall(t, c.measureSearches(queries, s), s.filter)
 	}
 }

@@ -68,7 +68,13 @@ func BenchmarkControlPlane(b *testing.B) {
 	shardCount := *queryNodeCount * 20_000_000 / (segmentsPerShard * rowsPerSegment) / collectionCount * collectionCount
 	c.writeCatalog(shardCount / collectionCount)
 	require.NoError(b, c.SetStoreConditions(b.Context(), emulator.NewS3Conditions(0)))
-	c.startNodes(map[string]int{node.CapabilityQuery: *queryNodeCount, node.CapabilityProxy: proxyCount, node.CapabilityLog: logCount})
+	c.startNodes(
+		map[string]int{
+			node.CapabilityQuery: *queryNodeCount,
+			node.CapabilityProxy: proxyCount,
+			node.CapabilityLog:   logCount,
+		},
+	)
 
 	startTime := time.Now()
 	leader, standby := c.addCoordinator(), c.addCoordinator()
@@ -103,7 +109,12 @@ func startServices(b *testing.B) *controlPlane {
 	require.NoError(b, err)
 	b.Cleanup(release)
 	cluster, err := localcluster.Create(b.TempDir(), localcluster.Config{
-		Generation: 1, DevBinary: devBinary, BasePort: basePort, LogCount: logCount, QueryNodeCount: replicaCount, ReplicaCount: replicaCount,
+		Generation:     1,
+		DevBinary:      devBinary,
+		BasePort:       basePort,
+		LogCount:       logCount,
+		QueryNodeCount: replicaCount,
+		ReplicaCount:   replicaCount,
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Down()) })
@@ -121,10 +132,23 @@ func makeContents(collectionID uint64, shard *seguepb.Shard) *seguepb.ShardConte
 	// The shards reach their next manifest at evenly spread times.
 	contents, attemptID := &seguepb.ShardContents{FlushSequence: 1 + uint64(shard.GetId())*997%2048}, rand.Text()
 	for number := range segmentsPerShard {
-		described := &seguepb.Segment{Id: fmt.Sprint(attemptID, "-", number), RunId: attemptID, RowCount: rowsPerSegment, Range: shard.GetRange()}
+		described := &seguepb.Segment{
+			Id:       fmt.Sprint(attemptID, "-", number),
+			RunId:    attemptID,
+			RowCount: rowsPerSegment,
+			Range:    shard.GetRange(),
+		}
 		for column := range 4 {
 			described.Files = append(described.Files, &seguepb.FileReference{
-				Key: catalog.FormatDataKey(collectionID, attemptID, fmt.Sprint(number, "-", column)), Kind: uint32(format.KindSegment), Version: 1, SizeBytes: 16 << 20, Checksum: 1,
+				Key: catalog.FormatDataKey(
+					collectionID,
+					attemptID,
+					fmt.Sprint(number, "-", column),
+				),
+				Kind:      uint32(format.KindSegment),
+				Version:   1,
+				SizeBytes: 16 << 20,
+				Checksum:  1,
 			})
 		}
 		contents.Segments = append(contents.Segments, described)
@@ -148,8 +172,12 @@ func (c *controlPlane) writeCatalog(shardsPerCollection int) {
 		var shards []*seguepb.Shard
 		for index := range count {
 			shard := &seguepb.Shard{
-				Id: uint32(index), Log: uint32((4*id + index%4) % logCount),
-				Range: &seguepb.HashRange{Start: index * schema.HashSpace / count, End: (index + 1) * schema.HashSpace / count},
+				Id:  uint32(index),
+				Log: uint32((4*id + index%4) % logCount),
+				Range: &seguepb.HashRange{
+					Start: index * schema.HashSpace / count,
+					End:   (index + 1) * schema.HashSpace / count,
+				},
 			}
 			shards = append(shards, shard)
 			group.Go(func() error {
@@ -182,12 +210,26 @@ func (c *controlPlane) writeCatalog(shardsPerCollection int) {
 func (c *controlPlane) startNodes(countByCapability map[string]int) {
 	store, directory, startTime := c.state.ObjectStore, c.TempDir(), time.Now().Add(-2048/chunksPerSecond*time.Second)
 	config := node.Config{
-		Generation: 1, ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", CacheDirectory: directory,
-		S3:   objstore.S3Config{Endpoint: store.Endpoint, Bucket: store.Bucket, AccessKey: store.AccessKey, SecretKey: store.SecretKey},
+		Generation:        1,
+		ListenAddress:     "127.0.0.1:0",
+		HTTPListenAddress: "127.0.0.1:0",
+		CacheDirectory:    directory,
+		S3: objstore.S3Config{
+			Endpoint:  store.Endpoint,
+			Bucket:    store.Bucket,
+			AccessKey: store.AccessKey,
+			SecretKey: store.SecretKey,
+		},
 		Etcd: membership.Config{Endpoints: []string{c.state.Etcd}},
 		Codecs: codec.Set{
-			Segments: format.Codecs[segment.Codec]{segmentv1.Codec{}}, Records: format.Codecs[record.Codec]{recordv1.Codec{}},
-			Indexes: format.Codecs[index.Codec]{indexv1.Codec{}}, Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
+			Segments: format.Codecs[segment.Codec]{
+				segmentv1.Codec{},
+			},
+			Records: format.Codecs[record.Codec]{recordv1.Codec{}},
+			Indexes: format.Codecs[index.Codec]{
+				indexv1.Codec{},
+			},
+			Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
 		},
 		NewComponents: func(env *node.Env) ([]node.Component, error) {
 			c.mutex.Lock()
@@ -202,7 +244,14 @@ func (c *controlPlane) startNodes(countByCapability map[string]int) {
 	for capability, count := range countByCapability {
 		for index := range count {
 			config := config
-			config.ID, config.Role, config.Capabilities = fmt.Sprint("simulated-", capability, "-", index), capability, []string{capability}
+			config.ID, config.Role, config.Capabilities = fmt.Sprint(
+				"simulated-",
+				capability,
+				"-",
+				index,
+			), capability, []string{
+				capability,
+			}
 			running.Go(func() error { return node.Run(c.Context(), config, nil, slog.New(slog.DiscardHandler)) })
 		}
 		totalCount += count
@@ -239,7 +288,8 @@ func (c *controlPlane) waitUntilRouted(shardCount int, previousEpoch uint64) {
 					routedCount += min(len(shard.GetAddresses()), replicaCount)
 				}
 			}
-			return directive.GetEpoch() <= previousEpoch || member.env.HasCapability(node.CapabilityProxy) && routedCount < shardCount*replicaCount
+			return directive.GetEpoch() <= previousEpoch ||
+				member.env.HasCapability(node.CapabilityProxy) && routedCount < shardCount*replicaCount
 		})
 	})
 }
@@ -263,9 +313,17 @@ func (c *controlPlane) readCounters(leader *localcluster.Node) map[string]float6
 	require.NoError(c, err)
 	usage, _ := leader.GetUsage()
 	counters := map[string]float64{
-		"leader-cores": usage.CPUTime.Seconds(), "directives/s": float64(c.traffic.directiveCount.Load()),
-		"directive-MiB/s": float64(c.traffic.deltaBytes.Load()) / (1 << 20), "without-deltas-MiB/s": float64(c.traffic.wholeBytes.Load()) / (1 << 20),
-		"bucket-GET/s": float64(store.Counters.GetCount), "bucket-PUT/s": float64(store.Counters.PutCount), "bucket-LIST/s": float64(store.Counters.ListCount),
+		"leader-cores": usage.CPUTime.Seconds(),
+		"directives/s": float64(c.traffic.directiveCount.Load()),
+		"directive-MiB/s": float64(
+			c.traffic.deltaBytes.Load(),
+		) / (1 << 20),
+		"without-deltas-MiB/s": float64(c.traffic.wholeBytes.Load()) / (1 << 20),
+		"bucket-GET/s": float64(
+			store.Counters.GetCount,
+		),
+		"bucket-PUT/s":  float64(store.Counters.PutCount),
+		"bucket-LIST/s": float64(store.Counters.ListCount),
 	}
 	for _, match := range etcdMessagePattern.FindAllSubmatch(c.readEtcdMetrics(c.Context()), -1) {
 		count, err := strconv.ParseFloat(string(match[1]), 64)

@@ -71,7 +71,11 @@ func (n *simulatedNode) FillReport(report *seguepb.NodeReport) {
 	for _, log := range directive.GetLogs() {
 		if log.GetOwnerId() == n.env.Registration.GetId() {
 			report.Logs = append(report.Logs, &seguepb.LogReport{
-				Log: log.GetLog(), Active: true, FirstKnownSequence: 1, EndSequence: 100 + seconds*chunksPerSecond, Shards: log.GetShards(),
+				Log:                log.GetLog(),
+				Active:             true,
+				FirstKnownSequence: 1,
+				EndSequence:        100 + seconds*chunksPerSecond,
+				Shards:             log.GetShards(),
 			})
 		}
 	}

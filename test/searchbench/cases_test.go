@@ -76,7 +76,10 @@ func getUnlikeCases(source dataset.Source) []searchCase {
 	deviation := math.Sqrt(float64(simd.Dot(row, row)) / float64(len(row)))
 	return []searchCase{
 		{name: "default"},
-		{name: "other-clusters", fillQuery: func(query int, vector []float32) { other.FillQuery(uint64(query), dataset.Anywhere, vector) }},
+		{
+			name:      "other-clusters",
+			fillQuery: func(query int, vector []float32) { other.FillQuery(uint64(query), dataset.Anywhere, vector) },
+		},
 		{name: "gaussian", fillQuery: func(query int, vector []float32) {
 			random := rand.New(rand.NewPCG(uint64(query), 1))
 			for element := range vector {
@@ -115,23 +118,38 @@ func (c *collection) getFilterCases(shares ...float64) (cases []searchCase) {
 
 func getStringCases() (cases []searchCase) {
 	for _, width := range []int64{10, 10_000, 100_000} {
-		cases = append(cases, searchCase{name: "prefix=" + formatShare(float64(width)/rankCount), makeFilter: func(query int) rowFilter {
-			group := getRank(query) / width
-			label := formatLabel(group * width)
-			return rowFilter{fmt.Sprintf("label like '%s%%'", label[:len(label)+1-len(fmt.Sprint(width))]), func(rank int64, _ float64) bool { return rank/width == group }}
-		}})
+		cases = append(
+			cases,
+			searchCase{name: "prefix=" + formatShare(float64(width)/rankCount), makeFilter: func(query int) rowFilter {
+				group := getRank(query) / width
+				label := formatLabel(group * width)
+				return rowFilter{
+					fmt.Sprintf("label like '%s%%'", label[:len(label)+1-len(fmt.Sprint(width))]),
+					func(rank int64, _ float64) bool { return rank/width == group },
+				}
+			}},
+		)
 	}
 	return append(cases, searchCase{name: "string-range=50%", makeFilter: func(query int) rowFilter {
 		low, high := getRankRange(query, 0.5)
-		return rowFilter{fmt.Sprintf("'%s' <= label < '%s'", formatLabel(low), formatLabel(high)), func(rank int64, _ float64) bool { return rank >= low && rank < high }}
+		return rowFilter{
+			fmt.Sprintf("'%s' <= label < '%s'", formatLabel(low), formatLabel(high)),
+			func(rank int64, _ float64) bool { return rank >= low && rank < high },
+		}
 	}}, searchCase{name: "string-list=0.002%", makeFilter: func(query int) rowFilter {
 		var labels []string
 		for index := range int64(20) {
 			labels = append(labels, "'"+formatLabel(getRank(query)%50_000+50_000*index)+"'")
 		}
-		return rowFilter{"label in [" + strings.Join(labels, ",") + "]", func(rank int64, _ float64) bool { return rank%50_000 == getRank(query)%50_000 }}
+		return rowFilter{
+			"label in [" + strings.Join(labels, ",") + "]",
+			func(rank int64, _ float64) bool { return rank%50_000 == getRank(query)%50_000 },
+		}
 	}}, searchCase{name: "unindexed=1%", makeFilter: func(query int) rowFilter {
-		return rowFilter{fmt.Sprint("rank % 100 == ", query%100), func(rank int64, _ float64) bool { return rank%100 == int64(query%100) }}
+		return rowFilter{
+			fmt.Sprint("rank % 100 == ", query%100),
+			func(rank int64, _ float64) bool { return rank%100 == int64(query%100) },
+		}
 	}})
 }
 
@@ -150,34 +168,47 @@ func (c *collection) runOtherCases() {
 		c.b.Run(read.name, func(b *testing.B) {
 			requests := make([]*seguepb.ReadRequest, b.N)
 			for index := range requests {
-				requests[index] = &seguepb.ReadRequest{Count: read.isCount, Filter: c.parseFilter(read.makeFilter(index))}
+				requests[index] = &seguepb.ReadRequest{
+					Count:  read.isCount,
+					Filter: c.parseFilter(read.makeFilter(index)),
+				}
 				if !read.isCount {
-					requests[index].Limit, requests[index].OutputFieldIds = 1, []uint32{rankFieldID, labelFieldID, vectorFieldID}
+					requests[index].Limit, requests[index].OutputFieldIds = 1, []uint32{
+						rankFieldID,
+						labelFieldID,
+						vectorFieldID,
+					}
 				}
 			}
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(measureCPU(b, b.N, func(index int) { c.executeRequest(0, requests[index]) })/float64(b.N), "shards-µs")
+			b.ReportMetric(
+				measureCPU(b, b.N, func(index int) { c.executeRequest(0, requests[index]) })/float64(b.N),
+				"shards-µs",
+			)
 		})
 	}
 	nextRow := 0
 	for _, operation := range []record.Operation{record.Upsert, record.Delete} {
-		c.b.Run(map[record.Operation]string{record.Upsert: "upsert", record.Delete: "delete"}[operation], func(b *testing.B) {
-			const chunkRows = 50
-			chunks := make([]wal.Batch, min(b.N, 500))
-			for index := range chunks {
-				var rows []int
-				for range chunkRows {
-					rows, nextRow = append(rows, nextRow*7919%c.rowCount), nextRow+1
+		c.b.Run(
+			map[record.Operation]string{record.Upsert: "upsert", record.Delete: "delete"}[operation],
+			func(b *testing.B) {
+				const chunkRows = 50
+				chunks := make([]wal.Batch, min(b.N, 500))
+				for index := range chunks {
+					var rows []int
+					for range chunkRows {
+						rows, nextRow = append(rows, nextRow*7919%c.rowCount), nextRow+1
+					}
+					chunks[index] = c.makeChunk(c.replicas[0].GetEndSequence()+uint64(index), operation, rows)
 				}
-				chunks[index] = c.makeChunk(c.replicas[0].GetEndSequence()+uint64(index), operation, rows)
-			}
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(measureCPU(b, 1, func(int) {
-				for _, chunk := range chunks {
-					require.NoError(b, c.replicas[0].Apply(chunk))
-				}
-			})/float64(chunkRows*len(chunks)), "row-µs")
-		})
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(measureCPU(b, 1, func(int) {
+					for _, chunk := range chunks {
+						require.NoError(b, c.replicas[0].Apply(chunk))
+					}
+				})/float64(chunkRows*len(chunks)), "row-µs")
+			},
+		)
 	}
 }
 
@@ -198,32 +229,61 @@ func BenchmarkCase(b *testing.B) {
 	runDefault := func(c *collection) { c.runCases([]searchCase{{name: "default"}}) }
 	runUnlike := func(c *collection) { c.runCases(getUnlikeCases(c.source)) }
 	runFiltered := func(c *collection) {
-		c.runCases(append([]searchCase{{name: "default"}, {name: "k=100", k: 100}}, c.getFilterCases(0.001, 0.01, 0.1)...))
+		c.runCases(
+			append([]searchCase{{name: "default"}, {name: "k=100", k: 100}}, c.getFilterCases(0.001, 0.01, 0.1)...),
+		)
 	}
 	run(collectionConfig{name: "l2"}, func(c *collection) {
 		c.runCases(slices.Concat(getUnlikeCases(c.source), []searchCase{
-			{name: "k=1", k: 1}, {name: "k=100", k: 100}, {name: "k=1000", k: 1000}, {name: "vectors=100", vectorCount: 100},
+			{
+				name: "k=1",
+				k:    1,
+			},
+			{name: "k=100", k: 100},
+			{name: "k=1000", k: 1000},
+			{name: "vectors=100", vectorCount: 100},
 			{name: "output-fields", outputFieldIDs: []uint32{rankFieldID, labelFieldID, vectorFieldID}},
 		}, c.getFilterCases(0.00001, 0.001, 0.01, 0.05, 0.1, 0.5, 0.9), getStringCases()))
 		c.runOtherCases()
 	})
 	run(collectionConfig{name: "shards=6", shardCount: 6}, runFiltered)
-	run(collectionConfig{name: "inner-product", metric: metricInnerProduct, source: scaleRows(newSynthetic(128))}, runUnlike)
+	run(
+		collectionConfig{name: "inner-product", metric: metricInnerProduct, source: scaleRows(newSynthetic(128))},
+		runUnlike,
+	)
 	run(collectionConfig{name: "cosine", metric: metricCosine, source: scaleRows(newSynthetic(128))}, runUnlike)
 	run(collectionConfig{name: "scaled-l2", source: scaleRows(newSynthetic(128))}, runDefault)
 	run(collectionConfig{name: "dimension=100", source: newSynthetic(100)}, runDefault)
 	run(collectionConfig{name: "dimension=768", source: newSynthetic(768), rowCount: 500_000}, runDefault)
 	run(collectionConfig{name: "wide-shards=3", source: newSynthetic(768), rowCount: 750_000, shardCount: 3}, runUnlike)
 	run(collectionConfig{name: "dimension=1536", source: newSynthetic(1536), rowCount: 250_000}, runDefault)
-	run(collectionConfig{name: "string-keys", hasStringKeys: true}, func(c *collection) { runDefault(c); c.runOtherCases() })
+	run(
+		collectionConfig{name: "string-keys", hasStringKeys: true},
+		func(c *collection) { runDefault(c); c.runOtherCases() },
+	)
 	run(collectionConfig{name: "half-deleted", deletedPercent: 50}, runDefault)
 	for _, trainedShare := range []float64{1, 0.5} {
 		source := newSynthetic(128)
-		run(collectionConfig{name: "cluster-order-trained=" + formatShare(trainedShare), source: orderRows(source), trainedRowCount: int(trainedShare * caseRowCount)}, runDefault)
+		run(
+			collectionConfig{
+				name:            "cluster-order-trained=" + formatShare(trainedShare),
+				source:          orderRows(source),
+				trainedRowCount: int(trainedShare * caseRowCount),
+			},
+			runDefault,
+		)
 	}
 	original := newSynthetic(128)
 	run(collectionConfig{name: "identical", source: repeatRows(original)}, func(c *collection) {
-		c.runCases([]searchCase{{name: "default"}, {name: "at-copies", fillQuery: func(query int, vector []float32) { original.FillRow(uint64(query%10), vector) }}})
+		c.runCases(
+			[]searchCase{
+				{name: "default"},
+				{
+					name:      "at-copies",
+					fillQuery: func(query int, vector []float32) { original.FillRow(uint64(query%10), vector) },
+				},
+			},
+		)
 	})
 	for _, rowCount := range []int{100, 4000, 10_000, 100_000, 1_000_000, 3_000_000, 10_000_000} {
 		run(collectionConfig{name: fmt.Sprint("rows=", rowCount), rowCount: rowCount, isCompacted: true}, runDefault)

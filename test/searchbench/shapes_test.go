@@ -55,7 +55,10 @@ func BenchmarkShape(b *testing.B) {
 	getGroup := func(vector []float32) float64 { return float64(math.Float32bits(vector[len(vector)-1]) & 255 % 10) }
 	getNorm := func(vector []float32) float64 { return math.Sqrt(float64(simd.Dot(vector, vector))) }
 	filterGroups := func(query int) rowFilter {
-		return rowFilter{fmt.Sprint("zone == ", query%10), func(_ int64, zone float64) bool { return int(zone) == query%10 }}
+		return rowFilter{
+			fmt.Sprint("zone == ", query%10),
+			func(_ int64, zone float64) bool { return int(zone) == query%10 },
+		}
 	}
 	filterNorms := func(limit float64) func(int) rowFilter {
 		return func(int) rowFilter {
@@ -85,7 +88,11 @@ func BenchmarkShape(b *testing.B) {
 			shape.config.source = source
 			fillInside := func(query int, vector []float32) { source.FillRow(uint64(query)+1<<32, vector) }
 			newCollection(b, shape.config).runCases([]searchCase{
-				{name: "outside"}, {name: "inside", fillQuery: fillInside}, {name: "filtered", fillQuery: fillInside, makeFilter: shape.makeFilter},
+				{
+					name: "outside",
+				},
+				{name: "inside", fillQuery: fillInside},
+				{name: "filtered", fillQuery: fillInside, makeFilter: shape.makeFilter},
 			})
 		})
 	}

@@ -59,7 +59,11 @@ func (p product) appendRow(columns column.Batch) {
 func (c *collectionConfig) findCategory(vector []float32) (nearest int) {
 	maxSimilarity := math.Inf(-1)
 	for category, center := range c.categoryCenters {
-		if similarity := float64(simd.Dot(vector, center)) * simd.ComputeInverseNorm(center); similarity > maxSimilarity {
+		if similarity := float64(
+			simd.Dot(vector, center),
+		) * simd.ComputeInverseNorm(
+			center,
+		); similarity > maxSimilarity {
 			nearest, maxSimilarity = category, similarity
 		}
 	}
@@ -123,7 +127,10 @@ func BenchmarkShop(b *testing.B) {
 	cases := []searchCase{{name: "unfiltered", k: 24, fillQuery: fillQuery, weight: 0.2}}
 	addCase := func(name string, weight float64, getCategory func(int) int, hasBrands bool) {
 		makeFilter := func(query int) rowFilter { return filterProducts(query, getCategory(query), hasBrands) }
-		cases = append(cases, searchCase{name: name, k: 24, fillQuery: fillQuery, weight: weight, makeFilter: makeFilter})
+		cases = append(
+			cases,
+			searchCase{name: name, k: 24, fillQuery: fillQuery, weight: weight, makeFilter: makeFilter},
+		)
 	}
 	addCase("price", 0.12, getNoCategory, false)
 	addCase("brand", 0.11, getNoCategory, true)

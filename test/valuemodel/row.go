@@ -23,7 +23,11 @@ type Field struct {
 func ListFields() []Field {
 	fields := []Field{{"document", "JSON", false}}
 	for _, name := range []string{"Int64", "Double", "VarChar", "Float", "Bool", "Int8", "Int16", "Int32"} {
-		fields = append(fields, Field{strings.ToLower(name), name, false}, Field{strings.ToLower(name) + "s", name, true})
+		fields = append(
+			fields,
+			Field{strings.ToLower(name), name, false},
+			Field{strings.ToLower(name) + "s", name, true},
+		)
 	}
 	return fields
 }
@@ -152,7 +156,11 @@ func (g *Generator) GenerateRow(number int) Row {
 		switch {
 		case g.IntN(10) == 0:
 		case field.Type == "JSON":
-			row[field.Name] = pickOne[any](g, g.generateJSON(1), map[string]any{"a": g.generateJSON(1), "é": g.generateJSON(1)})
+			row[field.Name] = pickOne[any](
+				g,
+				g.generateJSON(1),
+				map[string]any{"a": g.generateJSON(1), "é": g.generateJSON(1)},
+			)
 		case field.IsArray:
 			row[field.Name] = g.generateList(func() any { return g.generateScalar(field.Type) })
 		default:

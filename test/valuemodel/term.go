@@ -38,10 +38,20 @@ func makePath(text string, field Field, steps ...any) term {
 
 func (g *Generator) generateJSONPath() term {
 	field := Field{Type: "JSON"}
-	return pickOne(g,
-		makePath("first", field, "first"), makePath(`$meta["first"]`, field, "first"), makePath("second", field, "second"),
-		makePath("second[0]", field, "second", 0), makePath("document", field, "document"),
-		makePath(`document["a"]`, field, "document", "a"), makePath(`document['é']["a"]`, field, "document", "é", "a"))
+	return pickOne(
+		g,
+		makePath(
+			"first",
+			field,
+			"first",
+		),
+		makePath(`$meta["first"]`, field, "first"),
+		makePath("second", field, "second"),
+		makePath("second[0]", field, "second", 0),
+		makePath("document", field, "document"),
+		makePath(`document["a"]`, field, "document", "a"),
+		makePath(`document['é']["a"]`, field, "document", "é", "a"),
+	)
 }
 
 // generateReference returns a JSON path, a field or an array element whose static type satisfies isAccepted.

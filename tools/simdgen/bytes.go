@@ -37,7 +37,13 @@ func emitMaskRange() {
 func emitQuantizeRoots() {
 	declareFunction("quantizeRootsAVX2", "func(values *float32, levels *byte, count int, offset, scale float32)")
 	values, levels, remaining := loadPointer("values"), loadPointer("levels"), loadInteger("count")
-	offset, scale, maximum := avx2.broadcastFloat("offset"), avx2.broadcastFloat("scale"), avx2.broadcastConstant(0x437f0000)
+	offset, scale, maximum := avx2.broadcastFloat(
+		"offset",
+	), avx2.broadcastFloat(
+		"scale",
+	), avx2.broadcastConstant(
+		0x437f0000,
+	)
 	Label("group")
 	roots, upper := YMM(), XMM()
 	VMOVUPS(values, roots)

@@ -265,7 +265,13 @@ var declareLaneOrders = sync.OnceValue(func() Mem {
 func emitScanCodesAVX512() {
 	var nibbleMask, positions, ones reg.VecVirtual
 	avx512.emitScanCodes(func() {
-		nibbleMask, positions, ones = avx512.broadcastConstant(0x0f0f0f0f), avx512.broadcastConstant(0x30201000), avx512.broadcastConstant(0x01010101)
+		nibbleMask, positions, ones = avx512.broadcastConstant(
+			0x0f0f0f0f,
+		), avx512.broadcastConstant(
+			0x30201000,
+		), avx512.broadcastConstant(
+			0x01010101,
+		)
 	}, func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual {
 		const andThenOr = U8(0xea)
 		sum, high := avx512.newZero(), ZMM()
@@ -302,7 +308,13 @@ func emitScanCodesAVX2() {
 		Label("group")
 		partialSums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
 		Label("word")
-		halves, entries := []reg.VecVirtual{avx2.loadColumn(cursor, 0), avx2.loadColumn(cursor, 1)}, []reg.VecVirtual{YMM(), YMM()}
+		halves, entries := []reg.VecVirtual{
+			avx2.loadColumn(cursor, 0),
+			avx2.loadColumn(cursor, 1),
+		}, []reg.VecVirtual{
+			YMM(),
+			YMM(),
+		}
 		for _, half := range halves {
 			VPSHUFB(byteOrder, half, half)
 			VPERMD(half, wordOrder, half)

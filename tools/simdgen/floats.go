@@ -12,16 +12,26 @@ func (t target) emitReductions() {
 	t.emitReduction("dot", "float32", []string{"dot"}, func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
 		VFMADD231PS(right, left, sums[0])
 	})
-	t.emitReduction("squaredL2", "float32", []string{"distance"}, func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
-		VSUBPS(right, left, left)
-		VFMADD231PS(left, left, sums[0])
-	})
-	t.emitReduction("dotAndNorm", "float32", []string{"dot", "squaredNorm"}, func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
-		values := t.newVector()
-		VMOVUPS(right, values)
-		VFMADD231PS(values, left, sums[0])
-		VFMADD231PS(values, values, sums[1])
-	})
+	t.emitReduction(
+		"squaredL2",
+		"float32",
+		[]string{"distance"},
+		func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
+			VSUBPS(right, left, left)
+			VFMADD231PS(left, left, sums[0])
+		},
+	)
+	t.emitReduction(
+		"dotAndNorm",
+		"float32",
+		[]string{"dot", "squaredNorm"},
+		func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
+			values := t.newVector()
+			VMOVUPS(right, values)
+			VFMADD231PS(values, left, sums[0])
+			VFMADD231PS(values, values, sums[1])
+		},
+	)
 	t.emitReduction("dotInt8", "int8", []string{"dot"}, func(left reg.VecVirtual, right Mem, sums []reg.VecVirtual) {
 		values := t.newVector()
 		VPMOVSXBD(right, values)
@@ -31,7 +41,11 @@ func (t target) emitReductions() {
 }
 
 // emitReduction emits a sum over count elements, where count is a multiple of 16.
-func (t target) emitReduction(name, rightType string, results []string, accumulate func(reg.VecVirtual, Mem, []reg.VecVirtual)) {
+func (t target) emitReduction(
+	name, rightType string,
+	results []string,
+	accumulate func(reg.VecVirtual, Mem, []reg.VecVirtual),
+) {
 	resultList := ""
 	for _, result := range results {
 		resultList += result + " float32,"

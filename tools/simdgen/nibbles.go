@@ -10,9 +10,19 @@ import (
 const nibbleWordsSize = 64
 
 func (t target) emitScoreNibbles() {
-	declareFunction("scoreNibbles"+t.suffix,
-		"func(blocks *byte, query *int8, dimension, blockCount int, offset, multiplier, base float32, biases, scores *float32) float32")
-	blocks, biases, scores, blockCount := loadPointer("blocks"), loadPointer("biases"), loadPointer("scores"), loadInteger("blockCount")
+	declareFunction(
+		"scoreNibbles"+t.suffix,
+		"func(blocks *byte, query *int8, dimension, blockCount int, offset, multiplier, base float32, biases, scores *float32) float32",
+	)
+	blocks, biases, scores, blockCount := loadPointer(
+		"blocks",
+	), loadPointer(
+		"biases",
+	), loadPointer(
+		"scores",
+	), loadInteger(
+		"blockCount",
+	)
 	minimum, lowMask := t.broadcastConstant(0x7f800000), t.broadcastConstant(0x0f0f0f0f)
 	Label("block")
 	var dots []reg.VecVirtual

@@ -12,8 +12,10 @@ import (
 const tileBytes = 512
 
 func (t target) emitScoreTile() {
-	declareFunction("scoreTile"+t.suffix,
-		"func(words *int8, sums *int32, scales, biases *float32, query *int8, wordCount int, multiplier float32, scores *float32) float32")
+	declareFunction(
+		"scoreTile"+t.suffix,
+		"func(words *int8, sums *int32, scales, biases *float32, query *int8, wordCount int, multiplier float32, scores *float32) float32",
+	)
 	minimum := t.broadcastConstant(0x7f800000)
 	// VPDPBUSD needs an unsigned query, so AVX-512 adds 128 to it and subtracts 128 * sums.
 	// AVX2 moves the query's signs to the rows, so that VPMADDUBSW cannot saturate.
@@ -51,7 +53,15 @@ func (t target) emitScoreTile() {
 		DECQ(remaining)
 		JNZ(LabelRef(loop))
 
-		sums, scales, biases, scores := loadPointer("sums"), loadPointer("scales"), loadPointer("biases"), loadPointer("scores")
+		sums, scales, biases, scores := loadPointer(
+			"sums",
+		), loadPointer(
+			"scales",
+		), loadPointer(
+			"biases",
+		), loadPointer(
+			"scores",
+		)
 		multiplier := t.broadcastFloat("multiplier")
 		for index, dot := range dots {
 			offset := start + index*t.width

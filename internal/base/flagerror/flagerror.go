@@ -22,7 +22,10 @@ var mistypedFlagPattern = regexp.MustCompile(
 // RemoveValue returns message without the text that follows the name of a mistyped flag, and without any of
 // arguments that follows the flag of a secret, as in "--token= SECRET".
 func RemoveValue(message string, arguments []string) string {
-	arguments = slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return argument == "=" || argument == "" })
+	arguments = slices.DeleteFunc(
+		slices.Clone(arguments),
+		func(argument string) bool { return argument == "=" || argument == "" },
+	)
 	for index := 1; index < len(arguments); index++ {
 		if match := secretFlagPattern.FindStringSubmatch(arguments[index-1]); match != nil {
 			message = replaceSecret(message, arguments[index], "[the argument after "+match[1]+"]")

@@ -147,7 +147,11 @@ func (b *Budget) checkMapping(demandBytes, extraBytes int64) error {
 // heap has so much free memory that an array of demandBytes probably needs none. The runtime does not report its
 // largest free range.
 func (b *Budget) CheckContiguousCapacity(demandBytes int64) error {
-	if err := b.checkMapping(demandBytes, demandBytes/2); err != nil && b.CheckCapacity(Essential, contiguousCapacityFactor*demandBytes) != nil {
+	if err := b.checkMapping(
+		demandBytes,
+		demandBytes/2,
+	); err != nil &&
+		b.CheckCapacity(Essential, contiguousCapacityFactor*demandBytes) != nil {
 		return err
 	}
 	return nil

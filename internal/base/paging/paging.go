@@ -11,7 +11,12 @@ const HugePageBytes = 2 << 20
 // saves the faults of the small pages.
 func Allocate[Element uint8 | uint32 | int64 | uint64](count int) []Element {
 	values := make([]Element, count)
-	if data := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), count*int(unsafe.Sizeof(values[0]))); len(data) >= HugePageBytes {
+	if data := unsafe.Slice(
+		(*byte)(unsafe.Pointer(unsafe.SliceData(values))),
+		count*int(unsafe.Sizeof(values[0])),
+	); len(
+		data,
+	) >= HugePageBytes {
 		// The kernel skips a range that has no page yet.
 		for offset := 0; offset < len(data); offset += HugePageBytes {
 			data[offset] = 0

@@ -29,7 +29,9 @@ const (
 
 // RoundScale returns the nearest value that PackFactors can store. scale is not negative.
 func RoundScale(scale float32) float32 {
-	return math.Float32frombits((math.Float32bits(scale) + 1<<(scaleShift-1)) >> scaleShift % (1 << scaleBits) << scaleShift)
+	return math.Float32frombits(
+		(math.Float32bits(scale) + 1<<(scaleShift-1)) >> scaleShift % (1 << scaleBits) << scaleShift,
+	)
 }
 
 // PackFactors returns the factor word of a result of RoundScale. It rounds bias down by up to 0.1%.
@@ -193,8 +195,16 @@ func scanCodesPortable(table *CodeTable, slices []CodeSlice, cutoff float32, out
 			data := unsafe.Slice(slice.first, offset+wordCount*stride+4)[offset:]
 			for word := range wordCount {
 				entries, code := (*[128]byte)(table.entries[word*128:]), binary.LittleEndian.Uint32(data[word*stride:])
-				sum += int32(entries[code&15]+entries[64+code>>4&15]) + int32(entries[16+code>>8&15]+entries[80+code>>12&15]) +
-					int32(entries[32+code>>16&15]+entries[96+code>>20&15]) + int32(entries[48+code>>24&15]+entries[112+code>>28])
+				sum += int32(
+					entries[code&15]+entries[64+code>>4&15],
+				) + int32(
+					entries[16+code>>8&15]+entries[80+code>>12&15],
+				) +
+					int32(
+						entries[32+code>>16&15]+entries[96+code>>20&15],
+					) + int32(
+					entries[48+code>>24&15]+entries[112+code>>28],
+				)
 			}
 			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
 			bias, scale := math.Float32frombits(factors), unpackScale(factors)

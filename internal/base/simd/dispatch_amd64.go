@@ -103,12 +103,37 @@ func (l level) maskAtMost(values []float32, masks []uint64, threshold float32) i
 	}
 }
 
-func (l level) scoreNibbles(blocks []byte, query []int8, offset, multiplier, base float32, biases, scores []float32) float32 {
+func (l level) scoreNibbles(
+	blocks []byte,
+	query []int8,
+	offset, multiplier, base float32,
+	biases, scores []float32,
+) float32 {
 	switch l {
 	case levelAVX512:
-		return scoreNibblesAVX512(&blocks[0], &query[0], len(query), len(scores)/NibbleBlockRows, offset, multiplier, base, &biases[0], &scores[0])
+		return scoreNibblesAVX512(
+			&blocks[0],
+			&query[0],
+			len(query),
+			len(scores)/NibbleBlockRows,
+			offset,
+			multiplier,
+			base,
+			&biases[0],
+			&scores[0],
+		)
 	case levelAVX2:
-		return scoreNibblesAVX2(&blocks[0], &query[0], len(query), len(scores)/NibbleBlockRows, offset, multiplier, base, &biases[0], &scores[0])
+		return scoreNibblesAVX2(
+			&blocks[0],
+			&query[0],
+			len(query),
+			len(scores)/NibbleBlockRows,
+			offset,
+			multiplier,
+			base,
+			&biases[0],
+			&scores[0],
+		)
 	default:
 		return scoreNibblesPortable(blocks, query, offset, multiplier, base, biases, scores)
 	}
@@ -117,9 +142,27 @@ func (l level) scoreNibbles(blocks []byte, query []int8, offset, multiplier, bas
 func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[TileRows]float32) float32 {
 	switch l {
 	case levelAVX512:
-		return scoreTileAVX512(&tile.words[0], &tile.sums[0], &tile.scales[0], &tile.biases[0], &query[0], len(query)/4, multiplier, &scores[0])
+		return scoreTileAVX512(
+			&tile.words[0],
+			&tile.sums[0],
+			&tile.scales[0],
+			&tile.biases[0],
+			&query[0],
+			len(query)/4,
+			multiplier,
+			&scores[0],
+		)
 	case levelAVX2:
-		return scoreTileAVX2(&tile.words[0], &tile.sums[0], &tile.scales[0], &tile.biases[0], &query[0], len(query)/4, multiplier, &scores[0])
+		return scoreTileAVX2(
+			&tile.words[0],
+			&tile.sums[0],
+			&tile.scales[0],
+			&tile.biases[0],
+			&query[0],
+			len(query)/4,
+			multiplier,
+			&scores[0],
+		)
 	default:
 		return scoreTilePortable(tile, query, multiplier, scores)
 	}
@@ -133,7 +176,17 @@ func (l level) scanCodes(table *CodeTable, slices []CodeSlice, cutoff float32, o
 	lookahead := prefetchBytes/(4*blockRows*(wordCount+1)) + 1
 	first, entries, bounds := (*byte)(unsafe.Pointer(&slices[0])), &table.entries[0], &output.Bounds[0]
 	if l == levelAVX512 {
-		return scanCodesAVX512(first, entries, len(slices), lookahead, wordCount, -2*table.step, table.total, cutoff, bounds)
+		return scanCodesAVX512(
+			first,
+			entries,
+			len(slices),
+			lookahead,
+			wordCount,
+			-2*table.step,
+			table.total,
+			cutoff,
+			bounds,
+		)
 	}
 	return scanCodesAVX2(first, entries, len(slices), lookahead, wordCount, -2*table.step, table.total, cutoff, bounds)
 }

@@ -23,7 +23,12 @@ func (level) maskAtMost(values []float32, masks []uint64, threshold float32) int
 	return maskAtMostPortable(values, masks, threshold)
 }
 
-func (level) scoreNibbles(blocks []byte, query []int8, offset, multiplier, base float32, biases, scores []float32) float32 {
+func (level) scoreNibbles(
+	blocks []byte,
+	query []int8,
+	offset, multiplier, base float32,
+	biases, scores []float32,
+) float32 {
 	return scoreNibblesPortable(blocks, query, offset, multiplier, base, biases, scores)
 }
 

@@ -72,10 +72,23 @@ func (m *NibbleMatrix) PrefetchRows(firstRow, rowCount int) {
 // Score sets scores[i] to base + biases[i] + query.Multiplier * <query.Codes, row firstRow+i>, and returns
 // the lowest score that is not NaN. firstRow and len(scores) > 0 are multiples of NibbleBlockRows.
 func (m *NibbleMatrix) Score(firstRow int, query *NibbleQuery, base float32, biases, scores []float32) float32 {
-	return activeLevel.scoreNibbles(m.getBlocks(firstRow, len(scores)), query.Codes[:m.dimension], nibbleCenter*query.Sum, query.Multiplier, base, biases[:len(scores)], scores)
+	return activeLevel.scoreNibbles(
+		m.getBlocks(firstRow, len(scores)),
+		query.Codes[:m.dimension],
+		nibbleCenter*query.Sum,
+		query.Multiplier,
+		base,
+		biases[:len(scores)],
+		scores,
+	)
 }
 
-func scoreNibblesPortable(blocks []byte, query []int8, offset, multiplier, base float32, biases, scores []float32) float32 {
+func scoreNibblesPortable(
+	blocks []byte,
+	query []int8,
+	offset, multiplier, base float32,
+	biases, scores []float32,
+) float32 {
 	minimum := float32(math.Inf(1))
 	for first := 0; first < len(scores); first += NibbleBlockRows {
 		var dots [NibbleBlockRows]int32

@@ -15,7 +15,16 @@ func TestScoreNibblesMatchesStoredRows(t *testing.T) {
 			matrix, query := NewNibbleMatrix(firstRow+rowCount, dimension), generateInt8(random, dimension)
 			// The first 32 elements of the query and of row 0 give the largest partial sums.
 			copy(query, slices.Repeat([]int8{127}, 32))
-			biases, expected, scores := generateFloats(random, rowCount), make([]float32, rowCount), make([]float32, rowCount)
+			biases, expected, scores := generateFloats(
+				random,
+				rowCount,
+			), make(
+				[]float32,
+				rowCount,
+			), make(
+				[]float32,
+				rowCount,
+			)
 			for row := range rowCount {
 				original := make([]float32, dimension)
 				for index := range original {
@@ -30,7 +39,15 @@ func TestScoreNibblesMatchesStoredRows(t *testing.T) {
 				expected[row] = 3 + biases[row] - 0.5*DotInt8(stored, query)
 			}
 			sum := DotInt8(slices.Repeat([]float32{1}, dimension), query)
-			minimum := l.scoreNibbles(matrix.getBlocks(firstRow, rowCount), query, nibbleCenter*sum, -0.5, 3, biases, scores)
+			minimum := l.scoreNibbles(
+				matrix.getBlocks(firstRow, rowCount),
+				query,
+				nibbleCenter*sum,
+				-0.5,
+				3,
+				biases,
+				scores,
+			)
 			require.InDeltaSlice(t, expected, scores, 0.1)
 			require.Equal(t, slices.Min(scores), minimum)
 		}

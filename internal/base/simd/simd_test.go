@@ -38,7 +38,16 @@ func generateInt8(random *rand.Rand, count int) []int8 {
 func TestReductionsMatchFloat64(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for count := range 200 {
-			left, right, codes := generateFloats(random, count), generateFloats(random, count), generateInt8(random, count)
+			left, right, codes := generateFloats(
+				random,
+				count,
+			), generateFloats(
+				random,
+				count,
+			), generateInt8(
+				random,
+				count,
+			)
 			var dot, distance, norm, codeDot float64
 			for index := range left {
 				x, y := float64(left[index]), float64(right[index])
@@ -57,7 +66,16 @@ func TestReductionsMatchFloat64(t *testing.T) {
 func TestHadamardMatchesTheMatrixDefinition(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for count := 16; count <= 512; count *= 2 {
-			values, factors, expected := generateFloats(random, count), generateFloats(random, count), make([]float32, count)
+			values, factors, expected := generateFloats(
+				random,
+				count,
+			), generateFloats(
+				random,
+				count,
+			), make(
+				[]float32,
+				count,
+			)
 			for row := range expected {
 				for index := range values {
 					expected[row] += values[index] * factors[index] * float32(1-2*(bits.OnesCount(uint(row&index))%2))
@@ -156,7 +174,12 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 			count := l.scanCodes(&table, scanned, cutoff, &passed)
 			for index, bound := range all.Bounds[:len(expected)] {
 				require.InDelta(t, portable.Bounds[index], bound, 1e-4*float64(wordCount))
-				require.InDelta(t, expected[index], bound, 10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]))
+				require.InDelta(
+					t,
+					expected[index],
+					bound,
+					10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]),
+				)
 				if bound <= cutoff {
 					require.Equal(t, bound, passed.Bounds[passedCount])
 					require.Equal(t, all.rows[index], passed.rows[passedCount])
@@ -174,7 +197,11 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 func TestPackFactorsKeepsTheScaleAndRoundsTheBiasDown(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
-		bias, scale := float32(random.NormFloat64()*math.Exp(20*random.NormFloat64()/4)), float32(math.Exp(40*random.Float64()-20))
+		bias, scale := float32(
+			random.NormFloat64()*math.Exp(20*random.NormFloat64()/4),
+		), float32(
+			math.Exp(40*random.Float64()-20),
+		)
 		require.InEpsilon(t, scale, RoundScale(scale), 1.0/64)
 		word := PackFactors(bias, RoundScale(scale))
 		require.Equal(t, RoundScale(scale), math.Float32frombits(word%(1<<scaleBits)<<scaleShift))

@@ -48,9 +48,25 @@ func scoreTilePortable(tile *Tile, query []int8, multiplier float32, scores *[Ti
 	var dots [TileRows]int32
 	for start := 0; start < len(query); start += 4 {
 		words := (*[4 * TileRows]int8)(tile.words[start*TileRows:])
-		first, second, third, fourth := int32(query[start]), int32(query[start+1]), int32(query[start+2]), int32(query[start+3])
+		first, second, third, fourth := int32(
+			query[start],
+		), int32(
+			query[start+1],
+		), int32(
+			query[start+2],
+		), int32(
+			query[start+3],
+		)
 		for row := range dots {
-			dots[row] += first*int32(words[4*row]) + second*int32(words[4*row+1]) + third*int32(words[4*row+2]) + fourth*int32(words[4*row+3])
+			dots[row] += first*int32(
+				words[4*row],
+			) + second*int32(
+				words[4*row+1],
+			) + third*int32(
+				words[4*row+2],
+			) + fourth*int32(
+				words[4*row+3],
+			)
 		}
 	}
 	minimum := float32(math.Inf(1))

@@ -30,7 +30,8 @@ const maxShareRatio = 3
 // TryAcquireShare is TryAcquire for one of several users of the limiter. share is that user's total weight.
 func (l *Limiter) TryAcquireShare(share *atomic.Int64, weight int) bool {
 	earlierWeight := share.Add(int64(weight)) - int64(weight)
-	if earlierWeight > 0 && earlierWeight+int64(weight) > maxShareRatio*(l.Capacity-l.used.Load()-int64(weight)) || !l.TryAcquire(weight) {
+	if earlierWeight > 0 && earlierWeight+int64(weight) > maxShareRatio*(l.Capacity-l.used.Load()-int64(weight)) ||
+		!l.TryAcquire(weight) {
 		share.Add(-int64(weight))
 		return false
 	}

@@ -72,7 +72,10 @@ func (k *Keeper) IsAdmitted() bool {
 }
 
 // Update changes the cluster record as catalog.UpdateCluster does, and observes the result.
-func (k *Keeper) Update(ctx context.Context, mutate func(*seguepb.ClusterRecord) error) (*seguepb.ClusterRecord, error) {
+func (k *Keeper) Update(
+	ctx context.Context,
+	mutate func(*seguepb.ClusterRecord) error,
+) (*seguepb.ClusterRecord, error) {
 	cluster, err := k.catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetGate() == nil {
 			return fmt.Errorf("%s: %w", catalog.ClusterKey, objstore.ErrNotFound)
@@ -136,7 +139,12 @@ func (k *Keeper) CheckWriteGeneration(ctx context.Context, generation format.Gen
 		}
 	}
 	if current := k.GetWriteGeneration(); current < generation {
-		return fmt.Errorf("%w: a write in generation %d, while the cluster writes generation %d", ErrRefused, generation, current)
+		return fmt.Errorf(
+			"%w: a write in generation %d, while the cluster writes generation %d",
+			ErrRefused,
+			generation,
+			current,
+		)
 	}
 	return nil
 }

@@ -75,7 +75,11 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 					if node := c.findLatestNode(granted.ctx, string(holder)); feature.HasBaseline(node) {
 						supportedLease = holderLease
 					} else if node != nil {
-						c.logger.Warn("the leader runs an unsupported release; revoking its lease", "node_id", node.GetId())
+						c.logger.Warn(
+							"the leader runs an unsupported release; revoking its lease",
+							"node_id",
+							node.GetId(),
+						)
 						if c.revokeLease(granted.ctx, holderLease) {
 							continue
 						}
@@ -85,7 +89,11 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 					silentCount = 0
 				}
 				if silentCount >= silentRoundCount {
-					c.logger.Warn("the leader has not renewed its lease for 1 s; revoking it", "leader_address", string(holder))
+					c.logger.Warn(
+						"the leader has not renewed its lease for 1 s; revoking it",
+						"leader_address",
+						string(holder),
+					)
 					silentCount = 0
 					c.revokeLease(granted.ctx, holderLease)
 				} else if !c.waitForLeaderChange(granted.ctx) {

@@ -30,7 +30,10 @@ func TestCallsSucceedWhileOneMemberHasNoLeader(t *testing.T) {
 	}))
 	t.Cleanup(isolated.Stop)
 	go func() { _ = isolated.Serve(listener) }()
-	client, err := New(Config{Endpoints: []string{listener.Addr().String(), etcd.Address}}, slog.New(slog.DiscardHandler))
+	client, err := New(
+		Config{Endpoints: []string{listener.Addr().String(), etcd.Address}},
+		slog.New(slog.DiscardHandler),
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 

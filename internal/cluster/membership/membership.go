@@ -62,11 +62,20 @@ type Client struct {
 // New returns a client. It does not wait for a connection.
 func New(config Config, logger *slog.Logger) (*Client, error) {
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+		Backoff: backoff.Config{
+			BaseDelay:  50 * time.Millisecond,
+			Multiplier: 1.6,
+			Jitter:     0.2,
+			MaxDelay:   time.Second,
+		},
 		MinConnectTimeout: requestTimeout,
 	})}
 	connections := newConnectionSet(config.Dial)
-	options = append(options, grpc.WithContextDialer(connections.dialEndpoint), grpc.WithChainUnaryInterceptor(skipLeaderlessMembers))
+	options = append(
+		options,
+		grpc.WithContextDialer(connections.dialEndpoint),
+		grpc.WithChainUnaryInterceptor(skipLeaderlessMembers),
+	)
 	if config.GetExpectedID == nil {
 		config.GetExpectedID = func() string { return "" }
 	}

@@ -57,12 +57,23 @@ type registeredNode struct {
 func startNode(t *testing.T, client *Client, incarnation uint64) *registeredNode {
 	ctx, cancel := context.WithCancel(t.Context())
 	node := &registeredNode{
-		checks: make(chan struct{}, 16), checked: make(chan struct{}, 16), verdicts: make(chan error, 16), result: make(chan error, 1), stop: cancel,
+		checks: make(
+			chan struct{},
+			16,
+		),
+		checked:  make(chan struct{}, 16),
+		verdicts: make(chan error, 16),
+		result:   make(chan error, 1),
+		stop:     cancel,
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		registration := &seguepb.NodeRegistration{Id: "query-1", Incarnation: incarnation, Features: uint64(feature.Baseline)}
+		registration := &seguepb.NodeRegistration{
+			Id:          "query-1",
+			Incarnation: incarnation,
+			Features:    uint64(feature.Baseline),
+		}
 		node.result <- client.KeepRegistered(ctx, registration, RegistrationHooks{
 			Check: func(ctx context.Context) error {
 				node.checks <- struct{}{}

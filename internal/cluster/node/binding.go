@@ -36,7 +36,8 @@ var ErrClusterMismatch = errors.New("etcd and the bucket belong to different clu
 
 // IsWrongCluster reports whether err means that the node's etcd or bucket is not that of its cluster.
 func IsWrongCluster(err error) bool {
-	return errors.Is(err, ErrClusterMismatch) || errors.Is(err, ErrBucketCopy) || errors.Is(err, gate.ErrClusterReplaced)
+	return errors.Is(err, ErrClusterMismatch) || errors.Is(err, ErrBucketCopy) ||
+		errors.Is(err, gate.ErrClusterReplaced)
 }
 
 // valueStore is the part of membership.Client that a binding uses.
@@ -79,7 +80,12 @@ func (b *binding) exchangeIDs(ctx context.Context) error {
 	}
 	checkClusterID := func(storedID []byte, err error) error {
 		if err == nil && storedID != nil && string(storedID) != cluster.GetClusterId() {
-			return fmt.Errorf("%w: etcd has cluster %s, and the bucket has cluster %s", ErrClusterMismatch, storedID, cluster.GetClusterId())
+			return fmt.Errorf(
+				"%w: etcd has cluster %s, and the bucket has cluster %s",
+				ErrClusterMismatch,
+				storedID,
+				cluster.GetClusterId(),
+			)
 		}
 		return err
 	}
@@ -120,7 +126,11 @@ func (b *binding) readCluster(ctx context.Context) (*seguepb.ClusterRecord, erro
 var errBindingChanged = errors.New("the bucket's etcd ID has changed")
 
 // replaceEtcdID swaps previousID for etcdID, if checkClaim accepts the stored claim.
-func (b *binding) replaceEtcdID(ctx context.Context, previousID, etcdID string, checkClaim func(*seguepb.EtcdClaim) error) error {
+func (b *binding) replaceEtcdID(
+	ctx context.Context,
+	previousID, etcdID string,
+	checkClaim func(*seguepb.EtcdClaim) error,
+) error {
 	_, err := b.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetEtcdId() == etcdID {
 			return catalog.ErrUnchanged
@@ -170,7 +180,11 @@ func (b *binding) claimBucket(ctx context.Context, previousID, etcdID string, is
 	return b.replaceEtcdID(ctx, previousID, etcdID, func(claim *seguepb.EtcdClaim) error {
 		switch {
 		case claim.GetRejectedBy() != "":
-			return fmt.Errorf("%w: node %s uses this bucket with another etcd", ErrClusterMismatch, claim.GetRejectedBy())
+			return fmt.Errorf(
+				"%w: node %s uses this bucket with another etcd",
+				ErrClusterMismatch,
+				claim.GetRejectedBy(),
+			)
 		case claim.GetNonce() != nonce && claim.GetIsReplacement() && claim.GetEtcdId() == etcdID:
 			// A running node has found the same etcd, and its claim decides.
 			return errBindingChanged

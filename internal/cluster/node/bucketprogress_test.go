@@ -56,7 +56,9 @@ func TestReplicaOfTheBucketIsRefusedUnlessItHasEveryRecordedChange(t *testing.T)
 		f.addNode(f.config.ID).requireRefusal(ErrBucketCopy, "it lacks "+missingChange)
 	}
 
-	f.storeBucketProgress(&seguepb.BucketProgress{ClusterRevision: 1, DirectoryRevision: 1, LogEndSequences: []uint64{5, 9, 0}})
+	f.storeBucketProgress(
+		&seguepb.BucketProgress{ClusterRevision: 1, DirectoryRevision: 1, LogEndSequences: []uint64{5, 9, 0}},
+	)
 	f.startNode()
 	f.waitForStart()
 }

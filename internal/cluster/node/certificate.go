@@ -38,13 +38,16 @@ func (m *certificateMonitor) checkExpiry(ctx context.Context, now time.Time) {
 		m.lastWarning = now
 		m.env.Logger.Warn("the node certificate has expired; new connections with other nodes fail", "error", err)
 	}
-	m.env.hasLocalCertificateFault.Store(err != nil && m.env.HasCapability(CapabilityProxy) && m.hasOtherValidProxy(ctx))
+	m.env.hasLocalCertificateFault.Store(
+		err != nil && m.env.HasCapability(CapabilityProxy) && m.hasOtherValidProxy(ctx),
+	)
 }
 
 func (m *certificateMonitor) hasOtherValidProxy(ctx context.Context) bool {
 	nodes, err := m.listNodes(ctx)
 	return err == nil && slices.ContainsFunc(nodes, func(other *seguepb.NodeRegistration) bool {
-		return other.GetId() != m.env.Registration.GetId() && slices.Contains(other.GetCapabilities(), CapabilityProxy) &&
+		return other.GetId() != m.env.Registration.GetId() &&
+			slices.Contains(other.GetCapabilities(), CapabilityProxy) &&
 			m.verifyPeerCertificate(ctx, other.GetAddress()) == nil
 	})
 }

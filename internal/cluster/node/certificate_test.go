@@ -45,7 +45,9 @@ func TestExpiredCertificateIsLoggedAndIsAFaultOnlyBesideAValidProxy(t *testing.T
 			Security:     policy, ReadDialer: framed.Dialer{DialTCP: newDialer("")},
 		}
 		monitor := certificateMonitor{env: env, listNodes: func(context.Context) ([]*seguepb.NodeRegistration, error) {
-			return []*seguepb.NodeRegistration{{Id: "other", Address: test.address, Capabilities: []string{test.capability}}}, nil
+			return []*seguepb.NodeRegistration{
+				{Id: "other", Address: test.address, Capabilities: []string{test.capability}},
+			}, nil
 		}}
 		monitor.checkExpiry(t.Context(), time.Now())
 		assert.Empty(t, output.String())

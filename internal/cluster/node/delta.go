@@ -82,7 +82,10 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		}
 		routes := indexRoutes(previous.GetRouting())
 		for _, route := range routing.GetCollections() {
-			delta.Routing.Collections = append(delta.Routing.Collections, encodeRoute(routes[route.GetCollection().GetId()], route))
+			delta.Routing.Collections = append(
+				delta.Routing.Collections,
+				encodeRoute(routes[route.GetCollection().GetId()], route),
+			)
 		}
 	}
 	return delta
@@ -125,7 +128,11 @@ func DecodeDirective(previous, delta *seguepb.NodeDirective) error {
 		}
 		base := assignments[replicaKey{assignment.GetBaseCollectionId(), assignment.GetShardId()}]
 		if base == nil {
-			return fmt.Errorf("the previous directive lacks shard %d of collection %d", assignment.GetShardId(), assignment.GetBaseCollectionId())
+			return fmt.Errorf(
+				"the previous directive lacks shard %d of collection %d",
+				assignment.GetShardId(),
+				assignment.GetBaseCollectionId(),
+			)
 		}
 		if assignment.BaseCollectionId = 0; assignment.Collection == nil {
 			assignment.Collection = base.GetCollection()
@@ -160,7 +167,11 @@ func DecodeDirective(previous, delta *seguepb.NodeDirective) error {
 
 func decodeRoute(base, delta *seguepb.CollectionRoute) (*seguepb.CollectionRoute, error) {
 	if base == nil || len(delta.GetShardIndexes()) != len(delta.GetShards()) {
-		return nil, fmt.Errorf("%d shard indexes for %d shards, or no previous route", len(delta.GetShardIndexes()), len(delta.GetShards()))
+		return nil, fmt.Errorf(
+			"%d shard indexes for %d shards, or no previous route",
+			len(delta.GetShardIndexes()),
+			len(delta.GetShards()),
+		)
 	}
 	if len(delta.GetShards()) == 0 {
 		return base, nil

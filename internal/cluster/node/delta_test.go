@@ -22,7 +22,12 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 	var sent, received *seguepb.NodeDirective
 	wholeBytes, deltaBytes := 0, 0
 	for step := range uint64(500) {
-		next := &seguepb.NodeDirective{Epoch: 1, Revision: step, DrainBlocker: "blocker", Routing: &seguepb.Routing{DirectoryRevision: step}}
+		next := &seguepb.NodeDirective{
+			Epoch:        1,
+			Revision:     step,
+			DrainBlocker: "blocker",
+			Routing:      &seguepb.Routing{DirectoryRevision: step},
+		}
 		next.Routing.ProxyFeatures = step % 5
 		next.MayBeSuperseded, next.RequestsUploadProbe = step%2 == 1, step%3 == 1
 		next.DeclinesElection, next.LogNodeAddresses = step%4 == 1, []string{"log-0", "log-1"}[:step%3]
@@ -32,10 +37,22 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 		next.CoordinatorAddresses = []string{"coordinator-0"}[:step%2]
 		for collection, route := range routes {
 			if route == nil || random.IntN(20) == 0 {
-				record := &seguepb.CollectionRecord{Id: uint64(collection + 1), CreatedUnixMs: int64(step), Attributes: map[string][]byte{"padding": make([]byte, 200)}}
-				route = &seguepb.CollectionRoute{Name: fmt.Sprint(step), Collection: record, Shards: []*seguepb.ShardRoute{{}, {}, {}}}
+				record := &seguepb.CollectionRecord{
+					Id:            uint64(collection + 1),
+					CreatedUnixMs: int64(step),
+					Attributes:    map[string][]byte{"padding": make([]byte, 200)},
+				}
+				route = &seguepb.CollectionRoute{
+					Name:       fmt.Sprint(step),
+					Collection: record,
+					Shards:     []*seguepb.ShardRoute{{}, {}, {}},
+				}
 			} else if random.IntN(4) == 0 {
-				route = &seguepb.CollectionRoute{Name: route.Name, Collection: route.Collection, Shards: append([]*seguepb.ShardRoute(nil), route.Shards...)}
+				route = &seguepb.CollectionRoute{
+					Name:       route.Name,
+					Collection: route.Collection,
+					Shards:     append([]*seguepb.ShardRoute(nil), route.Shards...),
+				}
 				route.Shards[random.IntN(shardCount)] = &seguepb.ShardRoute{Addresses: []string{fmt.Sprint(step)}}
 			}
 			if routes[collection] = route; random.IntN(30) == 0 {
@@ -55,7 +72,11 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 					}
 				}
 				assignments[collection][shard] = &seguepb.ReplicaAssignment{
-					Collection: route.Collection, ShardId: uint32(shard), Manifest: manifest, FilterUses: uses, GroupId: step / 100,
+					Collection: route.Collection,
+					ShardId:    uint32(shard),
+					Manifest:   manifest,
+					FilterUses: uses,
+					GroupId:    step / 100,
 				}
 				next.Replicas = append(next.Replicas, assignments[collection][shard])
 			}
@@ -93,8 +114,19 @@ func TestDeltaEncodingCoversEveryField(t *testing.T) {
 }
 
 func TestDeltaWithoutItsBaseIsRefused(t *testing.T) {
-	require.Error(t, DecodeDirective(nil, &seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{BaseCollectionId: 1}}}))
-	require.Error(t, DecodeDirective(nil, &seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*seguepb.CollectionRoute{{BaseCollectionId: 1}}}}))
+	require.Error(
+		t,
+		DecodeDirective(nil, &seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{BaseCollectionId: 1}}}),
+	)
+	require.Error(
+		t,
+		DecodeDirective(
+			nil,
+			&seguepb.NodeDirective{
+				Routing: &seguepb.Routing{Collections: []*seguepb.CollectionRoute{{BaseCollectionId: 1}}},
+			},
+		),
+	)
 }
 
 func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
@@ -105,7 +137,11 @@ func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
 		elapsed                        time.Duration
 		revision, count, expectedCount uint64
 	}{{0, 1, 1, 1}, {time.Second, 1, 2, 1}, {2 * time.Second, 2, 3, 3}, {3 * time.Second, 2, 4, 3}, {8 * time.Second, 2, 4, 4}, {time.Minute, 2, 4, 4}} {
-		report := &seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{{ServingRevision: step.revision, DeadRowCounts: map[string]uint64{"a": step.count}}}}
+		report := &seguepb.NodeReport{
+			Replicas: []*seguepb.ReplicaReport{
+				{ServingRevision: step.revision, DeadRowCounts: map[string]uint64{"a": step.count}},
+			},
+		}
 		report.BucketError = new(step.elapsed.String())
 		report.AssignedShards = []*seguepb.ShardAssignment{{CollectionId: step.count}}
 		expected := proto.CloneOf(report)
@@ -120,7 +156,11 @@ func TestDeadRowCountsAreSentAfterAnIntervalOrWithANewManifest(t *testing.T) {
 func FuzzDecodeDirective(f *testing.F) {
 	record := &seguepb.CollectionRecord{Id: 1}
 	makeDirective := func(address string) *seguepb.NodeDirective {
-		route := &seguepb.CollectionRoute{Name: "c", Collection: record, Shards: []*seguepb.ShardRoute{{}, {Addresses: []string{address}}}}
+		route := &seguepb.CollectionRoute{
+			Name:       "c",
+			Collection: record,
+			Shards:     []*seguepb.ShardRoute{{}, {Addresses: []string{address}}},
+		}
 		return &seguepb.NodeDirective{
 			Replicas: []*seguepb.ReplicaAssignment{{Collection: record, ShardId: 2, Manifest: &seguepb.Manifest{}}},
 			Routing:  &seguepb.Routing{Collections: []*seguepb.CollectionRoute{route}},
@@ -137,7 +177,8 @@ func FuzzDecodeDirective(f *testing.F) {
 	f.Fuzz(func(t *testing.T, previousData, deltaData []byte) {
 		fuzztest.LimitAllocation(t, len(previousData)+len(deltaData))
 		previous, delta := &seguepb.NodeDirective{}, &seguepb.NodeDirective{}
-		if proto.Unmarshal(previousData, previous) != nil || proto.Unmarshal(deltaData, delta) != nil || DecodeDirective(nil, previous) != nil {
+		if proto.Unmarshal(previousData, previous) != nil || proto.Unmarshal(deltaData, delta) != nil ||
+			DecodeDirective(nil, previous) != nil {
 			return
 		}
 		original := proto.CloneOf(previous)

@@ -50,7 +50,8 @@ func (c *tunnelConnection) connect(address string) error {
 	if _, err := fmt.Fprintf(c.Conn, "CONNECT %s HTTP/1.1\r\nHost: %s\r\n\r\n", address, address); err != nil {
 		return err
 	}
-	response, err := http.ReadResponse(c.reader, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	//nolint:bodyclose // The body is the tunnel.
+	response, err := http.ReadResponse(c.reader, &http.Request{Method: http.MethodConnect})
 	if err != nil {
 		return err
 	}

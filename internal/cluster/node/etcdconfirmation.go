@@ -11,7 +11,10 @@ import (
 const etcdConfirmationTimeout = 500 * time.Millisecond
 
 func (s peerService) GetEtcdID(context.Context, *seguepb.GetEtcdIDRequest) (*seguepb.GetEtcdIDResponse, error) {
-	return &seguepb.GetEtcdIDResponse{EtcdId: s.env.Gate.GetCluster().GetEtcdId(), Epoch: s.env.GetDirective().GetEpoch()}, nil
+	return &seguepb.GetEtcdIDResponse{
+		EtcdId: s.env.Gate.GetCluster().GetEtcdId(),
+		Epoch:  s.env.GetDirective().GetEpoch(),
+	}, nil
 }
 
 // ConfirmEtcdWithCoordinators reports whether every coordinator in the last directive still has its etcd ID and epoch.
@@ -23,7 +26,8 @@ func (e *Env) ConfirmEtcdWithCoordinators(ctx context.Context) bool {
 	for _, address := range directive.GetCoordinatorAddresses() {
 		client := seguepb.NewPeerClient(e.Peers.GetTransientConnection(address))
 		response, err := client.GetEtcdID(ctx, &seguepb.GetEtcdIDRequest{})
-		if err != nil || response.GetEtcdId() != directive.GetCluster().GetEtcdId() || response.GetEpoch() != directive.GetEpoch() {
+		if err != nil || response.GetEtcdId() != directive.GetCluster().GetEtcdId() ||
+			response.GetEpoch() != directive.GetEpoch() {
 			return false
 		}
 	}

@@ -63,7 +63,12 @@ type leaderConnection struct {
 	checksRelease bool
 }
 
-func (c leaderConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (c leaderConnection) Invoke(
+	ctx context.Context,
+	method string,
+	request, response any,
+	options ...grpc.CallOption,
+) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.leader.ctx, cancel)()

@@ -45,7 +45,8 @@ func (p *process) discoverLeader(ctx context.Context) {
 			peer := seguepb.NewPeerClient(p.env.Peers.GetTransientConnection(addresses[index]))
 			sender, err := peer.GetLeader(ctx, &seguepb.GetLeaderRequest{})
 			known := p.env.directiveSender.Load()
-			isLater := err == nil && sender.GetClusterId() == known.GetClusterId() && sender.GetEpoch() > known.GetEpoch()
+			isLater := err == nil && sender.GetClusterId() == known.GetClusterId() &&
+				sender.GetEpoch() > known.GetEpoch()
 			// etcd or another peer may have named a newer leader during the call.
 			if isLater && p.env.leader.Load() == previous {
 				p.setLeader(sender.GetAddress())

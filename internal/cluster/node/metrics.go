@@ -13,14 +13,26 @@ import (
 func (p *process) registerMetrics() {
 	factory := promauto.With(p.env.Metrics)
 	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "segue_node_info", Help: "Always 1; the labels describe this process.",
-		ConstLabels: prometheus.Labels{"id": p.config.ID, "role": p.config.Role, "generation": fmt.Sprint(p.config.Generation)},
+		Name: "segue_node_info",
+		Help: "Always 1; the labels describe this process.",
+		ConstLabels: prometheus.Labels{
+			"id":         p.config.ID,
+			"role":       p.config.Role,
+			"generation": fmt.Sprint(p.config.Generation),
+		},
 	}).Set(1)
 	addFlag := func(name, help string, getValue func() bool) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return map[bool]float64{true: 1}[getValue()] })
+		factory.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return map[bool]float64{true: 1}[getValue()] },
+		)
 	}
 	addFlag("segue_node_ready", "Whether /readyz succeeds.", p.isReady)
-	addFlag("segue_node_registered", "Whether this node holds an etcd lease and has passed the gate check.", p.env.Membership.IsRegistered)
+	addFlag(
+		"segue_node_registered",
+		"Whether this node holds an etcd lease and has passed the gate check.",
+		p.env.Membership.IsRegistered,
+	)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "segue_resident_bytes", Help: "Bytes of cache files that are served from verified copies in memory.",
 	}, func() float64 { return float64(p.env.Cache.GetResidency().GetResidentBytes()) })
@@ -29,12 +41,21 @@ func (p *process) registerMetrics() {
 
 func registerStoreMetrics(registry prometheus.Registerer, store *objstore.S3) {
 	factory := promauto.With(registry)
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_requests_total", Help: "Requests to the object store."}, func() float64 {
-		requestCount, _ := store.GetRequestCounts()
-		return float64(requestCount)
-	})
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segue_store_errors_total", Help: "Requests to the object store that timed out or failed."}, func() float64 {
-		_, errorCount := store.GetRequestCounts()
-		return float64(errorCount + store.GetRejectionCount())
-	})
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "segue_store_requests_total", Help: "Requests to the object store."},
+		func() float64 {
+			requestCount, _ := store.GetRequestCounts()
+			return float64(requestCount)
+		},
+	)
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{
+			Name: "segue_store_errors_total",
+			Help: "Requests to the object store that timed out or failed.",
+		},
+		func() float64 {
+			_, errorCount := store.GetRequestCounts()
+			return float64(errorCount + store.GetRejectionCount())
+		},
+	)
 }

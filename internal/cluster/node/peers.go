@@ -33,22 +33,31 @@ type Peers struct {
 
 // NewPeers returns an empty pool. options override the defaults, which include plaintext.
 func NewPeers(options ...grpc.DialOption) *Peers {
-	return &Peers{connections: map[string]*grpc.ClientConn{}, transients: map[string]*transientEntry{}, options: append([]grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(),
-		grpc.WithDisableRetry(),
-		grpc.WithDisableServiceConfig(),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(4 * windowBytes),
-		grpc.WithWriteBufferSize(transferBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: keepaliveTimeout}),
-		grpc.WithIdleTimeout(time.Minute),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 50 * time.Millisecond},
-			MinConnectTimeout: connectTimeout,
-		}),
-	}, options...)}
+	return &Peers{
+		connections: map[string]*grpc.ClientConn{},
+		transients:  map[string]*transientEntry{},
+		options: append([]grpc.DialOption{
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithNoProxy(),
+			grpc.WithDisableRetry(),
+			grpc.WithDisableServiceConfig(),
+			grpc.WithStaticStreamWindowSize(windowBytes),
+			grpc.WithStaticConnWindowSize(4 * windowBytes),
+			grpc.WithWriteBufferSize(transferBytes),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: keepaliveTimeout}),
+			grpc.WithIdleTimeout(time.Minute),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff: backoff.Config{
+					BaseDelay:  20 * time.Millisecond,
+					Multiplier: 1.5,
+					Jitter:     0.2,
+					MaxDelay:   50 * time.Millisecond,
+				},
+				MinConnectTimeout: connectTimeout,
+			}),
+		}, options...),
+	}
 }
 
 // GetConnection returns the shared connection to address without waiting for it. Callers never close it.
@@ -93,7 +102,9 @@ func NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(4 * windowBytes),
 		grpc.WriteBufferSize(transferBytes),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(
+			keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true},
+		),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: keepaliveTimeout}),
 	}, options...)...)
 }

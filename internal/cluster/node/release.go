@@ -32,7 +32,13 @@ func (p *process) checkReleases(ctx context.Context, others []*seguepb.NodeRegis
 		// A node without feature.PeerService answers UNIMPLEMENTED.
 		if status.Code(callError) == codes.Unimplemented ||
 			callError == nil && response.GetIncarnation() == node.GetIncarnation() {
-			return fmt.Errorf("%w: node %s at %s %s", gate.ErrRefused, node.GetId(), node.GetAddress(), gate.ExclusionReason)
+			return fmt.Errorf(
+				"%w: node %s at %s %s",
+				gate.ErrRefused,
+				node.GetId(),
+				node.GetAddress(),
+				gate.ExclusionReason,
+			)
 		}
 		err = fmt.Errorf("node %s is registered, does not answer, and %s", node.GetId(), gate.ExclusionReason)
 	}

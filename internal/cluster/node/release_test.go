@@ -38,7 +38,11 @@ func TestSilentNodeWithoutTheBaselineDelaysAStartUntilItsRegistrationEnds(t *tes
 
 func TestUnsupportedNodesAreExcludedOnlyAfterACheckAndWithoutALenientCoordinator(t *testing.T) {
 	newNode := func(features feature.Set, capability string, isChecked bool) *seguepb.NodeRegistration {
-		return &seguepb.NodeRegistration{Features: uint64(features), Capabilities: []string{capability}, GateChecked: isChecked}
+		return &seguepb.NodeRegistration{
+			Features:     uint64(features),
+			Capabilities: []string{capability},
+			GateChecked:  isChecked,
+		}
 	}
 	checked := newNode(feature.GetSupported(), CapabilityQuery, true)
 	for name, test := range map[string]struct {

@@ -103,7 +103,12 @@ func Run(ctx context.Context, config Config, drainRequested <-chan struct{}, log
 	}
 	processContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	p := &process{config: config, fail: fail, leaderChanges: make(chan struct{}, 1), drainChanges: make(chan struct{}, 1)}
+	p := &process{
+		config:        config,
+		fail:          fail,
+		leaderChanges: make(chan struct{}, 1),
+		drainChanges:  make(chan struct{}, 1),
+	}
 	if err := p.createEnv(logger); err != nil {
 		return err
 	}
@@ -177,7 +182,10 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 		Connect: func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
 	})
 	p.env.HTTP.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	p.env.HTTP.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	p.env.HTTP.HandleFunc(
+		"GET /healthz",
+		func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") },
+	)
 	p.env.HTTP.HandleFunc("GET /readyz", p.serveReadiness)
 	if p.env.Cache, err = filecache.New(config.CacheDirectory, p.store, logger); err != nil {
 		return err

@@ -51,8 +51,15 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, etcd: emulatortest.StartEtcd(t), started: make(chan struct{}), result: make(chan error, 1)}
 	f.config = Config{
-		ID: "query-1", Role: "query", Generation: 1, ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", LogCount: 1,
-		CacheDirectory: t.TempDir(), S3: emulatortest.StartStore(t), Etcd: membership.Config{Endpoints: []string{f.etcd.Address}},
+		ID:                "query-1",
+		Role:              "query",
+		Generation:        1,
+		ListenAddress:     "127.0.0.1:0",
+		HTTPListenAddress: "127.0.0.1:0",
+		LogCount:          1,
+		CacheDirectory:    t.TempDir(),
+		S3:                emulatortest.StartStore(t),
+		Etcd:              membership.Config{Endpoints: []string{f.etcd.Address}},
 		Codecs: codec.Set{
 			Segments:   format.Codecs[segment.Codec]{segmentv1.Codec{}},
 			Records:    format.Codecs[record.Codec]{recordv1.Codec{}},
@@ -132,7 +139,8 @@ func (f *fixture) runAtRegistration(isDue func() bool, change func()) {
 			return
 		}
 		nodes, _ := f.registry.ListNodes(request.Context())
-		if slices.ContainsFunc(nodes, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() }) && isDue() {
+		if slices.ContainsFunc(nodes, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() }) &&
+			isDue() {
 			change()
 		}
 	})

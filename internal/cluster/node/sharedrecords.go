@@ -15,9 +15,12 @@ func ShareCollectionRecords(encoded *seguepb.NodeDirective) {
 		if sourceIndex, isSent := sourceIndexes[record]; isSent {
 			// The assignment can belong to the directives of other nodes.
 			encoded.Replicas[index] = &seguepb.ReplicaAssignment{
-				CollectionSourceIndex: &sourceIndex, ShardId: assignment.GetShardId(), Manifest: assignment.GetManifest(),
-				BaseCollectionId: assignment.GetBaseCollectionId(), FilterUses: assignment.GetFilterUses(),
-				GroupId: assignment.GetGroupId(),
+				CollectionSourceIndex: &sourceIndex,
+				ShardId:               assignment.GetShardId(),
+				Manifest:              assignment.GetManifest(),
+				BaseCollectionId:      assignment.GetBaseCollectionId(),
+				FilterUses:            assignment.GetFilterUses(),
+				GroupId:               assignment.GetGroupId(),
 			}
 		} else if record != nil {
 			sourceIndexes[record] = uint32(index)

@@ -21,7 +21,10 @@ func TestEachVersionOfACollectionRecordIsSentOnce(t *testing.T) {
 		}
 		next := &seguepb.NodeDirective{}
 		for shardID := range uint32(16) {
-			next.Replicas = append(next.Replicas, &seguepb.ReplicaAssignment{Collection: records[shardID%2], ShardId: shardID})
+			next.Replicas = append(
+				next.Replicas,
+				&seguepb.ReplicaAssignment{Collection: records[shardID%2], ShardId: shardID},
+			)
 		}
 		expected := proto.CloneOf(next)
 		encoded := EncodeDirective(sent, next)
@@ -38,6 +41,10 @@ func TestEachVersionOfACollectionRecordIsSentOnce(t *testing.T) {
 func TestSharedRecordWithoutItsSourceIsRefused(t *testing.T) {
 	for sourceIndex := range uint32(3) {
 		replicas := []*seguepb.ReplicaAssignment{{}, {CollectionSourceIndex: &sourceIndex}}
-		require.ErrorContains(t, DecodeDirective(nil, &seguepb.NodeDirective{Replicas: replicas}), "collection_source_index")
+		require.ErrorContains(
+			t,
+			DecodeDirective(nil, &seguepb.NodeDirective{Replicas: replicas}),
+			"collection_source_index",
+		)
 	}
 }

@@ -31,7 +31,12 @@ func (p *Peers) GetTransientConnection(address string) grpc.ClientConnInterface 
 	return transientConnection{p, address}
 }
 
-func (c transientConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (c transientConnection) Invoke(
+	ctx context.Context,
+	method string,
+	request, response any,
+	options ...grpc.CallOption,
+) error {
 	entry, err := c.acquireEntry()
 	if err != nil {
 		return err
@@ -40,7 +45,12 @@ func (c transientConnection) Invoke(ctx context.Context, method string, request,
 	return entry.connection.Invoke(ctx, method, request, response, options...)
 }
 
-func (transientConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (transientConnection) NewStream(
+	_ context.Context,
+	_ *grpc.StreamDesc,
+	method string,
+	_ ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "a transient connection cannot open the stream %s", method)
 }
 

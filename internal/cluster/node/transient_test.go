@@ -20,7 +20,8 @@ func TestTransientConnectionClosesOnlyAfterItsLastCall(t *testing.T) {
 				time.Sleep(duration.(time.Duration))
 				require.NotEqual(t, connectivity.Shutdown, connection.GetState())
 				return nil
-			}))
+			},
+		))
 		defer peers.Close()
 		connection := peers.GetTransientConnection("node")
 		require.NoError(t, connection.Invoke(t.Context(), "method", time.Millisecond, nil))

@@ -37,7 +37,10 @@ func (a *Auditor) uploadCachedFiles(ctx context.Context, collectionID uint64, pr
 			continue
 		}
 		nodeIDs := replicaNodeIDs
-		isKnown := slices.ContainsFunc(previousDamages, func(other catalog.Damage) bool { return other.Key == damage.Key })
+		isKnown := slices.ContainsFunc(
+			previousDamages,
+			func(other catalog.Damage) bool { return other.Key == damage.Key },
+		)
 		if damage.Missing || !isKnown {
 			nodeIDs = slices.Concat(replicaNodeIDs, otherNodeIDs)
 		}
@@ -98,7 +101,10 @@ func (a *Auditor) recordQueryNodesLocked(now time.Time) {
 			a.queryNodeTimes[nodeID] = now
 		}
 	}
-	maps.DeleteFunc(a.queryNodeTimes, func(_ string, seenAt time.Time) bool { return now.Sub(seenAt) > absentNodeTimeout })
+	maps.DeleteFunc(
+		a.queryNodeTimes,
+		func(_ string, seenAt time.Time) bool { return now.Sub(seenAt) > absentNodeTimeout },
+	)
 }
 
 // checkAbsentNodes returns an error for each recent query node that registeredIDs lacks.
@@ -107,8 +113,11 @@ func (a *Auditor) checkAbsentNodes(registeredIDs []string) (err error) {
 	defer a.cluster.Mutex.Unlock()
 	for nodeID, seenAt := range a.queryNodeTimes {
 		if !slices.Contains(registeredIDs, nodeID) {
-			err = errors.Join(err, fmt.Errorf("node %s may have an intact copy, and is not registered: start it, or wait %s",
-				nodeID, time.Until(seenAt.Add(absentNodeTimeout)).Round(time.Second)))
+			err = errors.Join(
+				err,
+				fmt.Errorf("node %s may have an intact copy, and is not registered: start it, or wait %s",
+					nodeID, time.Until(seenAt.Add(absentNodeTimeout)).Round(time.Second)),
+			)
 		}
 	}
 	return err

@@ -137,7 +137,11 @@ func hasLaterShards(records catalog.CollectionRecords) bool {
 }
 
 // planShardRestart is the remedy for a manifest of which no copy is recent enough.
-func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage catalog.Damage, marker *lossMarker) remedy {
+func (a *Auditor) planShardRestart(
+	records catalog.CollectionRecords,
+	damage catalog.Damage,
+	marker *lossMarker,
+) remedy {
 	if !records.IsLiveShard(damage.ShardID) {
 		r := a.planRestoration(damage, &seguepb.Manifest{Sealed: true})
 		r.Remedy, r.LosesData = "create an empty manifest, and drop the snapshots that used it; loses those snapshots", true
@@ -159,9 +163,12 @@ func (a *Auditor) planShardRestart(records catalog.CollectionRecords, damage cat
 	r.Remedy = fmt.Sprintf("continue shard %d at chunk %d of log %d", damage.ShardID, trimPoint, log)
 	r.LosesData = flushSequence < trimPoint
 	if r.LosesData {
-		r.Remedy += fmt.Sprintf(". Saves the later writes; loses the shard's writes and deletes in chunks [%d, %d), and "+
-			"deletes the files that hold them. To keep them, restore the manifest's last version instead",
-			flushSequence, trimPoint)
+		r.Remedy += fmt.Sprintf(
+			". Saves the later writes; loses the shard's writes and deletes in chunks [%d, %d), and "+
+				"deletes the files that hold them. To keep them, restore the manifest's last version instead",
+			flushSequence,
+			trimPoint,
+		)
 		return marker.addLossMark(r)
 	}
 	return r

@@ -75,7 +75,10 @@ func (a *Auditor) repairCollections(ctx context.Context, result *seguepb.RepairR
 func (a *Auditor) addKnownDamages(result *seguepb.RepairResult) {
 	failures := result.Remaining
 	for _, damage := range a.ListDamages() {
-		if !slices.ContainsFunc(failures, func(failure *seguepb.Damage) bool { return isSameFinding(failure, damage) }) {
+		if !slices.ContainsFunc(
+			failures,
+			func(failure *seguepb.Damage) bool { return isSameFinding(failure, damage) },
+		) {
 			result.Remaining = append(result.Remaining, damage)
 		}
 	}

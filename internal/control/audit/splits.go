@@ -49,7 +49,10 @@ func (h *splitHistory) undoSplits() bool {
 	}
 	for index := range uint64(initialCount) {
 		root := &seguepb.Shard{Range: &seguepb.HashRange{
-			Start: index * schema.HashSpace / uint64(initialCount), End: (index + 1) * schema.HashSpace / uint64(initialCount),
+			Start: index * schema.HashSpace / uint64(
+				initialCount,
+			),
+			End: (index + 1) * schema.HashSpace / uint64(initialCount),
 		}}
 		if _, isValid := h.visitShard(root); !isValid {
 			return false
@@ -109,9 +112,10 @@ func (h *splitHistory) identifyPair(leftID uint32) {
 	var candidateIndexes []int
 	for index, pair := range h.unknownPairs {
 		// A parent has a lower ID than its children.
-		mayHaveParent := len(earlierShards) < int(leftID) || slices.ContainsFunc(earlierShards, func(s *seguepb.Shard) bool {
-			return s.Range.Start == pair[0].Range.Start && s.Range.End == pair[1].Range.End
-		})
+		mayHaveParent := len(earlierShards) < int(leftID) ||
+			slices.ContainsFunc(earlierShards, func(s *seguepb.Shard) bool {
+				return s.Range.Start == pair[0].Range.Start && s.Range.End == pair[1].Range.End
+			})
 		if mayHaveParent && h.matchesSegments(leftID, pair[0]) && h.matchesSegments(leftID+1, pair[1]) {
 			candidateIndexes = append(candidateIndexes, index)
 		}

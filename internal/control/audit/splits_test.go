@@ -15,7 +15,10 @@ import (
 
 // splitRandomly returns the records after random splits, and every shard that they have had.
 func splitRandomly(random *rand.Rand, flushPercent int) (records catalog.CollectionRecords, shards []*seguepb.Shard) {
-	records = catalog.CollectionRecords{Collection: &seguepb.CollectionRecord{}, Manifests: map[uint32]*seguepb.Manifest{}}
+	records = catalog.CollectionRecords{
+		Collection: &seguepb.CollectionRecord{},
+		Manifests:  map[uint32]*seguepb.Manifest{},
+	}
 	addShard := func(shard *seguepb.Shard, parent *seguepb.Manifest) {
 		contents := &seguepb.ShardContents{}
 		proto.Merge(contents, parent.GetContents())
@@ -27,7 +30,10 @@ func splitRandomly(random *rand.Rand, flushPercent int) (records catalog.Collect
 	}
 	count := 1 + random.Uint64N(5)
 	for index := range count {
-		hashRange := &seguepb.HashRange{Start: index * schema.HashSpace / count, End: (index + 1) * schema.HashSpace / count}
+		hashRange := &seguepb.HashRange{
+			Start: index * schema.HashSpace / count,
+			End:   (index + 1) * schema.HashSpace / count,
+		}
 		addShard(&seguepb.Shard{Id: uint32(index), Log: uint32(index), Range: hashRange}, nil)
 	}
 	records.Collection.Shards = append(records.Collection.Shards, shards...)
@@ -49,7 +55,13 @@ func TestRecoveredShardIsRightOrUnknown(t *testing.T) {
 		for _, expected := range shards {
 			recovered, isKnown := recoverShards(records, []uint32{expected.GetId()})
 			require.True(t, isKnown || flushPercent < 100, "seed %d, shard %d", seed, expected.GetId())
-			require.True(t, !isKnown || proto.Equal(expected, recovered[0]), "seed %d, shard %d", seed, expected.GetId())
+			require.True(
+				t,
+				!isKnown || proto.Equal(expected, recovered[0]),
+				"seed %d, shard %d",
+				seed,
+				expected.GetId(),
+			)
 		}
 	}
 }

@@ -18,7 +18,12 @@ const maxReplayChunkCount = 256
 // replaceTombstoneFile replaces a lost file with the tombstones of its chunks that the log still has, and with those
 // that cover each row of which the segments have a later version. Without the latter, a key would have two live rows.
 // It first calls markLoss if the log lacks one of the chunks.
-func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64, key string, markLoss func() error) error {
+func (a *Auditor) replaceTombstoneFile(
+	ctx context.Context,
+	collectionID uint64,
+	key string,
+	markLoss func() error,
+) error {
 	// The caller's operation slot keeps garbage collection away from the outputs. No record names their segments.
 	defer a.cluster.RequestListing(collectionID)
 	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
@@ -41,8 +46,11 @@ func (a *Auditor) replaceTombstoneFile(ctx context.Context, collectionID uint64,
 		result, err := a.runner.RunTask(ctx, &seguepb.Task{
 			Collection: records.Collection,
 			Shard:      &seguepb.Shard{Range: &seguepb.HashRange{End: schema.HashSpace}},
-			Inputs:     &seguepb.ShardContents{Segments: contents.GetSegments(), FlushSequence: contents.GetFlushSequence()},
-			Operation:  &seguepb.Task_DeriveTombstones{DeriveTombstones: &seguepb.DeriveTombstonesTask{}},
+			Inputs: &seguepb.ShardContents{
+				Segments:      contents.GetSegments(),
+				FlushSequence: contents.GetFlushSequence(),
+			},
+			Operation: &seguepb.Task_DeriveTombstones{DeriveTombstones: &seguepb.DeriveTombstonesTask{}},
 		})
 		if err != nil {
 			return nil, fmt.Errorf("compute the tombstones that replace %s: %w", key, err)

@@ -60,7 +60,11 @@ func PlanTraining(input TrainingInput) *Training {
 		rowCount, _ := shard.EstimateLiveSize()
 		training.RowCount += rowCount
 		training.FlushedRowCount += shard.Manifest.GetFlushedRowCount()
-		isReassigning = isReassigning || slices.ContainsFunc(shard.listSegments(), func(segment *seguepb.Segment) bool { return NeedsReassignment(collection, segment) })
+		isReassigning = isReassigning ||
+			slices.ContainsFunc(
+				shard.listSegments(),
+				func(segment *seguepb.Segment) bool { return NeedsReassignment(collection, segment) },
+			)
 	}
 	if training.RowCount < input.MinRowCount {
 		return nil
@@ -96,7 +100,9 @@ func LacksCodebook(collection *seguepb.CollectionRecord) bool {
 
 func findRetrainingReason(input TrainingInput, training *Training, codebook *seguepb.CodebookReference) string {
 	growth := float64(training.RowCount) / float64(max(codebook.GetTrainedRowCount(), 1))
-	turnover := (float64(training.FlushedRowCount) - float64(codebook.GetFlushedRowCount())) / float64(training.RowCount)
+	turnover := (float64(training.FlushedRowCount) - float64(codebook.GetFlushedRowCount())) / float64(
+		training.RowCount,
+	)
 	switch {
 	case growth >= loadingRetrainGrowth:
 		return "growth"
@@ -121,7 +127,8 @@ func estimateImbalance(shards []Shard, codebook *seguepb.CodebookReference) floa
 	for _, shard := range shards {
 		for _, run := range shard.listRuns() {
 			rowCount, squaredRowCount := float64(countRows(run.segments)), 0.0
-			if getSortIndex(run.segments[0]).GetCodebookId() != codebook.GetId() || rowCount < minRowsPerList*float64(codebook.GetListCount()) {
+			if getSortIndex(run.segments[0]).GetCodebookId() != codebook.GetId() ||
+				rowCount < minRowsPerList*float64(codebook.GetListCount()) {
 				continue
 			}
 			for _, segment := range run.segments {
@@ -155,10 +162,14 @@ func selectSample(shards []Shard, collectionRowCount uint64) (segments []*seguep
 
 // CommitCodebook makes codebook the active one of its field.
 func CommitCodebook(collection *seguepb.CollectionRecord, codebook *seguepb.CodebookReference) error {
-	if schema.FindField(collection.GetSchema(), codebook.GetFieldId()).GetMetric() != codebook.GetMetric() || collection.GetHeader() == nil {
+	if schema.FindField(collection.GetSchema(), codebook.GetFieldId()).GetMetric() != codebook.GetMetric() ||
+		collection.GetHeader() == nil {
 		return ErrInputsChanged
 	}
-	collection.Codebooks = slices.DeleteFunc(collection.Codebooks, func(other *seguepb.CodebookReference) bool { return other.GetId() == codebook.GetId() })
+	collection.Codebooks = slices.DeleteFunc(
+		collection.Codebooks,
+		func(other *seguepb.CodebookReference) bool { return other.GetId() == codebook.GetId() },
+	)
 	for _, other := range collection.Codebooks {
 		other.Active = other.GetActive() && other.GetFieldId() != codebook.GetFieldId()
 	}

@@ -43,7 +43,8 @@ func MeasureDebt(input Input) Debt {
 	deadRatio := float64(replacedBytes) / float64(max(largestRunBytes, debt.LiveBytes, 1))
 	debt.Pressure = min(max(float64(len(runs))/maxRunCount, deadRatio/maxDeadRatio, 1), maxPressure)
 	overloadBytes := overloadSegmentCount * input.SegmentBytes
-	debt.IsOverloaded = len(runs) >= overloadSmallRunCount || len(runs) >= overloadRunCount && storedBytes-largestRunBytes >= overloadBytes ||
+	debt.IsOverloaded = len(runs) >= overloadSmallRunCount ||
+		len(runs) >= overloadRunCount && storedBytes-largestRunBytes >= overloadBytes ||
 		deadRatio >= overloadDeadRatio && replacedBytes >= overloadBytes
 	for _, task := range input.Running {
 		debt.IsMerging = debt.IsMerging || task.Trigger == TriggerDeadRows && task.RunID == ""
@@ -59,7 +60,11 @@ func (s Shard) measureRuns(runs []run) (liveBytes, deadBytes uint64) {
 	for _, segment := range segments {
 		deadRowCount += s.DeadRowCounts[segment.GetId()]
 	}
-	deadRowCount = min(deadRowCount, countRows(segments), countTombstones(ListTombstoneFiles(s.Manifest.GetContents().GetTombstoneFiles(), segments)))
+	deadRowCount = min(
+		deadRowCount,
+		countRows(segments),
+		countTombstones(ListTombstoneFiles(s.Manifest.GetContents().GetTombstoneFiles(), segments)),
+	)
 	storedBytes := sumSegmentBytes(segments)
 	deadBytes = uint64(float64(storedBytes) * float64(deadRowCount) / float64(max(countRows(segments), 1)))
 	return storedBytes - deadBytes, deadBytes

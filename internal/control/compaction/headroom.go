@@ -91,7 +91,9 @@ func (s Shard) EstimateReplicaDemand(task *Task) Demand {
 	replica := Demand{MemoryBytes: (rowCount + tombstoneCount) * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
 	for _, field := range s.Collection.GetSchema().GetFields() {
 		if dimension := int(field.GetDimension()); dimension > 0 {
-			replica.MemoryBytes += uint64(rabitq.GetCodesSize(int(shardRowCount), dimension)) + shardRowCount*mergedRowBytes
+			replica.MemoryBytes += uint64(
+				rabitq.GetCodesSize(int(shardRowCount), dimension),
+			) + shardRowCount*mergedRowBytes
 		}
 	}
 	return replica

@@ -182,8 +182,15 @@ func (p *planner) addTask(task *Task) {
 }
 
 func (p *planner) addRewrite(trigger Trigger, segments []*seguepb.Segment, runID string) {
-	task := &Task{Trigger: trigger, RunID: runID, Inputs: &seguepb.ShardContents{Segments: segments, TombstoneFiles: p.listTombstoneFiles(segments...)}}
-	task.Reassigns = slices.ContainsFunc(segments, func(segment *seguepb.Segment) bool { return NeedsReassignment(p.Collection, segment) })
+	task := &Task{
+		Trigger: trigger,
+		RunID:   runID,
+		Inputs:  &seguepb.ShardContents{Segments: segments, TombstoneFiles: p.listTombstoneFiles(segments...)},
+	}
+	task.Reassigns = slices.ContainsFunc(
+		segments,
+		func(segment *seguepb.Segment) bool { return NeedsReassignment(p.Collection, segment) },
+	)
 	if task.Reassigns {
 		task.RunID = ""
 	}
@@ -209,8 +216,12 @@ func (p *planner) planManualMerge() {
 		}
 		return
 	}
-	segments := slices.DeleteFunc(slices.Clone(p.listSegments()), func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) })
-	if len(segments) > 0 && (len(p.runs) > 1 || len(p.listTombstoneFiles(segments...)) > 0 || slices.ContainsFunc(segments, p.isOutOfRange)) {
+	segments := slices.DeleteFunc(
+		slices.Clone(p.listSegments()),
+		func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) },
+	)
+	if len(segments) > 0 &&
+		(len(p.runs) > 1 || len(p.listTombstoneFiles(segments...)) > 0 || slices.ContainsFunc(segments, p.isOutOfRange)) {
 		p.addRewrite(TriggerManual, segments, "")
 	}
 }
@@ -327,7 +338,10 @@ func (p *planner) selectTier(candidates []run, minCount int) int {
 	for _, run := range p.runs {
 		shardBytes += float64(run.liveBytes)
 	}
-	tierRatio := max(1, math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1.0/maxRunCount)-1)
+	tierRatio := max(
+		1,
+		math.Pow(shardBytes/float64(max(candidates[0].liveBytes, p.SegmentBytes/8, 1)), 1.0/maxRunCount)-1,
+	)
 	for index, run := range candidates {
 		isLarger := index > 0 && float64(run.liveBytes) > tierRatio*selectedBytes
 		// While other runs are in tasks, wait for them instead of merging a small run into a far larger one.
@@ -386,7 +400,11 @@ func (p *planner) findSegmentTrigger(segment *seguepb.Segment) (trigger Trigger,
 
 func (p *planner) planTombstoneMerge() {
 	files := p.Manifest.GetContents().GetTombstoneFiles()
-	if len(files) == 0 || slices.ContainsFunc(files, func(file *seguepb.TombstoneFile) bool { return !p.isAvailable(file.GetFile().GetKey()) }) {
+	if len(files) == 0 ||
+		slices.ContainsFunc(
+			files,
+			func(file *seguepb.TombstoneFile) bool { return !p.isAvailable(file.GetFile().GetKey()) },
+		) {
 		return
 	}
 	var rowCount uint64
@@ -395,7 +413,10 @@ func (p *planner) planTombstoneMerge() {
 		rowCount += segment.GetRowCount()
 		hasOldSegment = hasOldSegment || isOldSegment(segment, p.Generation)
 	}
-	oldFiles := slices.DeleteFunc(slices.Clone(files), func(file *seguepb.TombstoneFile) bool { return !IsOldFile(file.GetFile(), p.Generation) })
+	oldFiles := slices.DeleteFunc(
+		slices.Clone(files),
+		func(file *seguepb.TombstoneFile) bool { return !IsOldFile(file.GetFile(), p.Generation) },
+	)
 	files = slices.SortedStableFunc(slices.Values(files), func(left, right *seguepb.TombstoneFile) int {
 		return cmp.Compare(right.GetTombstoneCount(), left.GetTombstoneCount())
 	})

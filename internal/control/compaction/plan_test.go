@@ -24,9 +24,25 @@ var fullRange = &seguepb.HashRange{End: schema.HashSpace}
 
 func newSegment(segmentID, runID string, rowCount uint64) *seguepb.Segment {
 	return &seguepb.Segment{
-		Id: segmentID, RunId: runID, RowCount: rowCount, Range: fullRange, DeletesAppliedSequence: 10,
-		Files:   []*seguepb.FileReference{{Key: segmentID, Kind: uint32(format.KindSegment), Version: 1, SizeBytes: rowCount}},
-		Indexes: []*seguepb.IndexReference{{FieldId: vectorFieldID, CodebookId: 1, File: &seguepb.FileReference{Key: segmentID + ".index", Kind: uint32(format.KindIndex), Version: 1}}},
+		Id:                     segmentID,
+		RunId:                  runID,
+		RowCount:               rowCount,
+		Range:                  fullRange,
+		DeletesAppliedSequence: 10,
+		Files: []*seguepb.FileReference{
+			{Key: segmentID, Kind: uint32(format.KindSegment), Version: 1, SizeBytes: rowCount},
+		},
+		Indexes: []*seguepb.IndexReference{
+			{
+				FieldId:    vectorFieldID,
+				CodebookId: 1,
+				File: &seguepb.FileReference{
+					Key:     segmentID + ".index",
+					Kind:    uint32(format.KindIndex),
+					Version: 1,
+				},
+			},
+		},
 	}
 }
 
@@ -39,20 +55,45 @@ func newTombstoneFile(endSequence, tombstoneCount uint64) *seguepb.TombstoneFile
 func newInput() Input {
 	return Input{Generation: 1, SegmentBytes: testSegmentBytes, Shard: Shard{
 		Collection: &seguepb.CollectionRecord{
-			Header:    &seguepb.RecordHeader{},
-			Schema:    &seguepb.Schema{Fields: []*seguepb.Field{{Id: vectorFieldID, Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Metric: seguepb.Metric_METRIC_L2}}},
-			Codebooks: []*seguepb.CodebookReference{{Id: 1, FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Active: true, ListCount: 100, TrainedRowCount: 180_000}},
+			Header: &seguepb.RecordHeader{},
+			Schema: &seguepb.Schema{
+				Fields: []*seguepb.Field{
+					{
+						Id:     vectorFieldID,
+						Type:   seguepb.DataType_DATA_TYPE_FLOAT_VECTOR,
+						Metric: seguepb.Metric_METRIC_L2,
+					},
+				},
+			},
+			Codebooks: []*seguepb.CodebookReference{
+				{
+					Id:              1,
+					FieldId:         vectorFieldID,
+					Metric:          seguepb.Metric_METRIC_L2,
+					Active:          true,
+					ListCount:       100,
+					TrainedRowCount: 180_000,
+				},
+			},
 		},
 		Shard: &seguepb.Shard{Id: 1, Range: fullRange},
 		Manifest: &seguepb.Manifest{Header: &seguepb.RecordHeader{Revision: 7}, Contents: &seguepb.ShardContents{
-			FlushSequence: 100, Segments: []*seguepb.Segment{newSegment("a", "r", 60_000), newSegment("b", "r", 60_000), newSegment("c", "r", 60_000)},
+			FlushSequence: 100,
+			Segments: []*seguepb.Segment{
+				newSegment("a", "r", 60_000),
+				newSegment("b", "r", 60_000),
+				newSegment("c", "r", 60_000),
+			},
 		}},
 	}}
 }
 
 func (i *Input) addRuns(rowCounts ...uint64) {
 	for index, rowCount := range rowCounts {
-		i.Manifest.Contents.Segments = append(i.Manifest.Contents.Segments, newSegment(fmt.Sprint("s", index), fmt.Sprint("r", index), rowCount))
+		i.Manifest.Contents.Segments = append(
+			i.Manifest.Contents.Segments,
+			newSegment(fmt.Sprint("s", index), fmt.Sprint("r", index), rowCount),
+		)
 	}
 }
 
@@ -188,7 +229,11 @@ func simulateFlushes(t *testing.T, flushCount int) (writeAmplification, meanRunC
 		sequence := input.Manifest.Contents.FlushSequence
 		flushed := newSegment(fmt.Sprint("f", flush), "", testSegmentBytes/2)
 		flushed.DeletesAppliedSequence = sequence + 1
-		result := &seguepb.TaskResult{Segments: []*seguepb.Segment{flushed}, InputRowCount: flushed.RowCount, TombstoneFiles: []*seguepb.TombstoneFile{newTombstoneFile(sequence+1, 1)}}
+		result := &seguepb.TaskResult{
+			Segments:       []*seguepb.Segment{flushed},
+			InputRowCount:  flushed.RowCount,
+			TombstoneFiles: []*seguepb.TombstoneFile{newTombstoneFile(sequence+1, 1)},
+		}
 		require.NoError(t, CommitFlush(input.Manifest, sequence, sequence+1, result, flushed.Id))
 		writtenRows += flushed.RowCount
 		for index, task := range Plan(input) {
@@ -212,7 +257,12 @@ func simulateFlushes(t *testing.T, flushCount int) (writeAmplification, meanRunC
 func TestRunCountAndWriteAmplificationStayBounded(t *testing.T) {
 	for flushCount, maxWriteAmplification := range map[int]float64{30: 2.2, 170: 3.5, 1000: 5.5} {
 		writeAmplification, meanRunCount := simulateFlushes(t, flushCount)
-		t.Logf("%d flushes: write amplification %.2f, mean run count %.1f", flushCount, writeAmplification, meanRunCount)
+		t.Logf(
+			"%d flushes: write amplification %.2f, mean run count %.1f",
+			flushCount,
+			writeAmplification,
+			meanRunCount,
+		)
 		require.Less(t, writeAmplification, maxWriteAmplification)
 		require.LessOrEqual(t, meanRunCount, float64(maxRunCount))
 	}
@@ -249,15 +299,37 @@ func TestTombstoneFileIsRetiredOnlyWhenNoSegmentNeedsIt(t *testing.T) {
 	input := newInput()
 	input.Generation, input.Manifest.Contents.TombstoneFiles = 2, []*seguepb.TombstoneFile{newTombstoneFile(50, 1)}
 	tasks, manifest := Plan(input), proto.CloneOf(input.Manifest)
-	require.NoError(t, CommitFlush(manifest, 100, 120, &seguepb.TaskResult{TombstoneFiles: []*seguepb.TombstoneFile{newTombstoneFile(120, 1)}}, "x"))
+	require.NoError(
+		t,
+		CommitFlush(
+			manifest,
+			100,
+			120,
+			&seguepb.TaskResult{TombstoneFiles: []*seguepb.TombstoneFile{newTombstoneFile(120, 1)}},
+			"x",
+		),
+	)
 	for index, task := range tasks {
 		require.Len(t, manifest.Contents.TombstoneFiles, 2)
 		output := newSegment(fmt.Sprint(index), "", 60_000)
 		output.DeletesAppliedSequence = 100
-		require.NoError(t, CommitTask(manifest, task, &seguepb.TaskResult{Segments: []*seguepb.Segment{output}, InputRowCount: 60_000}, "x"))
+		require.NoError(
+			t,
+			CommitTask(
+				manifest,
+				task,
+				&seguepb.TaskResult{Segments: []*seguepb.Segment{output}, InputRowCount: 60_000},
+				"x",
+			),
+		)
 	}
 	require.Len(t, manifest.Contents.TombstoneFiles, 1)
-	require.EqualValues(t, 120, manifest.Contents.TombstoneFiles[0].GetEndSequence(), "the rewrites have not seen this file")
+	require.EqualValues(
+		t,
+		120,
+		manifest.Contents.TombstoneFiles[0].GetEndSequence(),
+		"the rewrites have not seen this file",
+	)
 }
 
 func TestPlanFlushSelectsAction(t *testing.T) {
@@ -276,8 +348,12 @@ func TestPlanFlushSelectsAction(t *testing.T) {
 		"read index above the report":  {func(i *FlushInput) { i.RequiredSequence = 21 }, FlushRecords, 21},
 	} {
 		input := FlushInput{
-			FlushSequence: 10, Log: &seguepb.LogReport{EndSequence: 20, FirstKnownSequence: 1}, State: &seguepb.ShardLogState{FlushSequence: 10},
-			FlushBytes: 100, FlushInterval: time.Minute, IdleInterval: time.Minute,
+			FlushSequence: 10,
+			Log:           &seguepb.LogReport{EndSequence: 20, FirstKnownSequence: 1},
+			State:         &seguepb.ShardLogState{FlushSequence: 10},
+			FlushBytes:    100,
+			FlushInterval: time.Minute,
+			IdleInterval:  time.Minute,
 		}
 		test.change(&input)
 		action, endSequence := PlanFlush(input)
@@ -323,7 +399,11 @@ func TestSplitKeepsThePartitionAndHalvesTheSize(t *testing.T) {
 	require.True(t, CommitSplit(parent.Collection, 1, children))
 	require.False(t, CommitSplit(parent.Collection, 1, children))
 	require.True(t, slices.Equal(parent.Collection.Shards, children))
-	require.Equal(t, []uint64{0, 1 << 31, 1 << 31, 1 << 32}, []uint64{children[0].Range.Start, children[0].Range.End, children[1].Range.Start, children[1].Range.End})
+	require.Equal(
+		t,
+		[]uint64{0, 1 << 31, 1 << 31, 1 << 32},
+		[]uint64{children[0].Range.Start, children[0].Range.End, children[1].Range.Start, children[1].Range.End},
+	)
 	child := Shard{Collection: parent.Collection, Shard: children[0], Manifest: &seguepb.Manifest{}}
 	FillChildManifest(child.Manifest, parent.Manifest)
 	require.False(t, NeedsSplit(child, 1<<40, 100_000))
@@ -334,10 +414,16 @@ func BenchmarkPlan(b *testing.B) {
 	input := newInput()
 	input.Generation = 2
 	for index := range 128 {
-		input.Manifest.Contents.Segments = append(input.Manifest.Contents.Segments, newSegment(fmt.Sprint(index), fmt.Sprint(index%4), 256_000))
+		input.Manifest.Contents.Segments = append(
+			input.Manifest.Contents.Segments,
+			newSegment(fmt.Sprint(index), fmt.Sprint(index%4), 256_000),
+		)
 	}
 	for index := range uint64(maxTombstoneFileCount) {
-		input.Manifest.Contents.TombstoneFiles = append(input.Manifest.Contents.TombstoneFiles, newTombstoneFile(20+index, 100))
+		input.Manifest.Contents.TombstoneFiles = append(
+			input.Manifest.Contents.TombstoneFiles,
+			newTombstoneFile(20+index, 100),
+		)
 	}
 	for b.Loop() {
 		Plan(input)

@@ -57,7 +57,8 @@ func NeedsReassignment(collection *seguepb.CollectionRecord, segment *seguepb.Se
 }
 
 func isUsable(collection *seguepb.CollectionRecord, codebook *seguepb.CodebookReference) bool {
-	return codebook.GetActive() && codebook.GetMetric() == schema.FindField(collection.GetSchema(), codebook.GetFieldId()).GetMetric()
+	return codebook.GetActive() &&
+		codebook.GetMetric() == schema.FindField(collection.GetSchema(), codebook.GetFieldId()).GetMetric()
 }
 
 func findIndex(segment *seguepb.Segment, codebookID uint64) *seguepb.IndexReference {
@@ -102,7 +103,10 @@ func IsOldFile(file *seguepb.FileReference, generation format.Generation) bool {
 }
 
 func isOldSegment(segment *seguepb.Segment, generation format.Generation) bool {
-	return slices.ContainsFunc(catalog.ListSegmentFiles(segment), func(file *seguepb.FileReference) bool { return IsOldFile(file, generation) })
+	return slices.ContainsFunc(
+		catalog.ListSegmentFiles(segment),
+		func(file *seguepb.FileReference) bool { return IsOldFile(file, generation) },
+	)
 }
 
 // run is a sorted run, with its segments in list order.
@@ -151,7 +155,10 @@ func ListTombstoneFiles(files []*seguepb.TombstoneFile, segments []*seguepb.Segm
 	for _, segment := range segments {
 		appliedSequence = min(appliedSequence, segment.GetDeletesAppliedSequence())
 	}
-	return slices.DeleteFunc(slices.Clone(files), func(file *seguepb.TombstoneFile) bool { return file.GetEndSequence() <= appliedSequence })
+	return slices.DeleteFunc(
+		slices.Clone(files),
+		func(file *seguepb.TombstoneFile) bool { return file.GetEndSequence() <= appliedSequence },
+	)
 }
 
 func countTombstones(files []*seguepb.TombstoneFile) (tombstoneCount uint64) {

@@ -44,7 +44,10 @@ func FillChildManifest(child, parent *seguepb.Manifest) {
 
 // CommitSplit replaces the parent with its children, and reports whether the parent was listed.
 func CommitSplit(collection *seguepb.CollectionRecord, parentID uint32, children []*seguepb.Shard) bool {
-	index := slices.IndexFunc(collection.GetShards(), func(shard *seguepb.Shard) bool { return shard.GetId() == parentID })
+	index := slices.IndexFunc(
+		collection.GetShards(),
+		func(shard *seguepb.Shard) bool { return shard.GetId() == parentID },
+	)
 	if index >= 0 {
 		collection.Shards = slices.Replace(collection.Shards, index, index+1, children...)
 	}

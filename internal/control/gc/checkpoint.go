@@ -70,9 +70,16 @@ func (s *Service) scheduleCheckpointLocked(collection *collectionState, now time
 	s.checkpointJobCount++
 	s.runner.StartJob(func() error { return s.collectCheckpoint(last) }, func(err error) {
 		s.checkpointJobCount--
-		collection.isCollectingCheckpoint, collection.checkpointTime = false, time.Now().Add(collection.getPassInterval())
+		collection.isCollectingCheckpoint, collection.checkpointTime = false, time.Now().
+			Add(collection.getPassInterval())
 		if err != nil {
-			s.cluster.Logger.Debug("cannot delete the garbage of an earlier pass", "collection", collection.ID, "error", err)
+			s.cluster.Logger.Debug(
+				"cannot delete the garbage of an earlier pass",
+				"collection",
+				collection.ID,
+				"error",
+				err,
+			)
 		}
 	})
 }

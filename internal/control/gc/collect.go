@@ -125,7 +125,10 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 	isConverting := generation > s.cluster.Record.GetConvertedGeneration()
 	s.runner.StartJob(func() (err error) {
 		if plan, err = s.runPass(collection, lists); isConverting && !hasOldFiles {
-			oldReferenceCount = countOldSnapshotReferences(s.cluster.Mirror.GetCollectionRecords(collection.ID), generation)
+			oldReferenceCount = countOldSnapshotReferences(
+				s.cluster.Mirror.GetCollectionRecords(collection.ID),
+				generation,
+			)
 		}
 		return err
 	}, func(err error) {
@@ -149,7 +152,12 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 			collection.unreferencedBytes += sizeBytes
 		}
 		if verifies && !s.referencesOldFilesLocked(collection, generation) {
-			collection.suspects = selectSuspects(plan.Remaining, s.graceTimes[collection.ID], generation, oldReferenceCount)
+			collection.suspects = selectSuspects(
+				plan.Remaining,
+				s.graceTimes[collection.ID],
+				generation,
+				oldReferenceCount,
+			)
 			collection.suspectGeneration = generation
 		}
 		if collection.suspects != nil {
@@ -326,7 +334,8 @@ func (s *Service) applyPlan(ctx context.Context, collection *collectionState, in
 	}
 	_, err := s.cluster.Mirror.UpdateCollection(ctx, collection.ID, func(record *seguepb.CollectionRecord) error {
 		record.Codebooks = slices.DeleteFunc(record.Codebooks, func(codebook *seguepb.CodebookReference) bool {
-			return slices.Contains(plan.RemovedCodebookIDs, codebook.GetId()) && (input.Dropped || !codebook.GetActive())
+			return slices.Contains(plan.RemovedCodebookIDs, codebook.GetId()) &&
+				(input.Dropped || !codebook.GetActive())
 		})
 		return nil
 	})

@@ -100,9 +100,19 @@ type planner struct {
 // Plan returns what may be removed at now.
 func (c *Collector) Plan(input Input, now time.Time) Plan {
 	p := planner{
-		Input: input, collector: c, now: now, garbageSince: map[garbageID]time.Time{},
-		plan:       Plan{ReleasedKeys: map[uint32][]string{}, Remaining: map[string]uint64{}, GraceTimes: GraceTimes{}},
-		referenced: map[string]bool{}, retained: map[string]bool{}, expiring: map[string]bool{}, usedCodebooks: map[uint64]bool{},
+		Input:        input,
+		collector:    c,
+		now:          now,
+		garbageSince: map[garbageID]time.Time{},
+		plan: Plan{
+			ReleasedKeys: map[uint32][]string{},
+			Remaining:    map[string]uint64{},
+			GraceTimes:   GraceTimes{},
+		},
+		referenced:    map[string]bool{},
+		retained:      map[string]bool{},
+		expiring:      map[string]bool{},
+		usedCodebooks: map[uint64]bool{},
 	}
 	if c.firstPlanTime.IsZero() {
 		c.firstPlanTime = now
@@ -283,7 +293,10 @@ func (p *planner) planFiles() {
 			continue
 		}
 		p.plan.Remaining[key] = sizeBytes
-		isRunning := slices.ContainsFunc(p.Tasks, func(task *seguepb.Task) bool { return task.GetAttemptId() == attemptID })
+		isRunning := slices.ContainsFunc(
+			p.Tasks,
+			func(task *seguepb.Task) bool { return task.GetAttemptId() == attemptID },
+		)
 		if epoch > p.Epoch || isRunning || p.retained[key] {
 			p.plan.Pending = true
 		} else {

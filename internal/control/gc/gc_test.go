@@ -17,7 +17,11 @@ const (
 )
 
 func newContents(key string, codebookID uint64) *seguepb.ShardContents {
-	return &seguepb.ShardContents{Segments: []*seguepb.Segment{{Indexes: []*seguepb.IndexReference{{CodebookId: codebookID, File: &seguepb.FileReference{Key: key}}}}}}
+	return &seguepb.ShardContents{
+		Segments: []*seguepb.Segment{
+			{Indexes: []*seguepb.IndexReference{{CodebookId: codebookID, File: &seguepb.FileReference{Key: key}}}},
+		},
+	}
 }
 
 func newInput() Input {
@@ -76,7 +80,9 @@ func TestGracePeriodStartsWhenTheLastPinIsReleased(t *testing.T) {
 
 func TestChildOfAnUnfinishedSplitIsKept(t *testing.T) {
 	input := newInput()
-	input.Manifests[2].Sealed, input.Manifests[3], input.Manifests[1] = true, &seguepb.Manifest{}, &seguepb.Manifest{Sealed: true}
+	input.Manifests[2].Sealed, input.Manifests[3], input.Manifests[1] = true, &seguepb.Manifest{}, &seguepb.Manifest{
+		Sealed: true,
+	}
 	require.Equal(t, []uint32{1}, new(Collector).Plan(input, time.Now()).RemovedShardIDs)
 }
 
@@ -89,7 +95,9 @@ func TestCodebookIsRemovedWhenNoManifestTaskOrReaderUsesIt(t *testing.T) {
 	planRemovals := func() []uint64 { return collector.Plan(input, time.Now()).RemovedCodebookIDs }
 	input.Pins[2] = 9
 	require.Empty(t, planRemovals(), "a task may have started after the tasks were copied")
-	input.Tasks = []*seguepb.Task{{Collection: &seguepb.CollectionRecord{Codebooks: []*seguepb.CodebookReference{{Id: 2, Active: true}}}}}
+	input.Tasks = []*seguepb.Task{
+		{Collection: &seguepb.CollectionRecord{Codebooks: []*seguepb.CodebookReference{{Id: 2, Active: true}}}},
+	}
 	require.Empty(t, planRemovals())
 	input.Tasks, input.Pins[2] = nil, 8
 	require.Empty(t, append(planRemovals(), planRemovals()...), "a reader has an earlier revision")
@@ -101,8 +109,13 @@ func TestDroppedCollectionNeedsOneGracePeriodAfterItsLastReader(t *testing.T) {
 	const codebookKey = "data/5-c-codebook"
 	collector, input, start := Collector{GracePeriod: 10 * time.Second}, newInput(), time.Now()
 	planAt := func(seconds time.Duration) Plan { return collector.Plan(input, start.Add(seconds*time.Second)) }
-	input.Dropped, input.Listing, input.Manifests[2].RetiredFiles = true, map[string]uint64{liveKey: 1, codebookKey: 1}, nil
-	input.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 1, Active: true, File: &seguepb.FileReference{Key: codebookKey}}}
+	input.Dropped, input.Listing, input.Manifests[2].RetiredFiles = true, map[string]uint64{
+		liveKey:     1,
+		codebookKey: 1,
+	}, nil
+	input.Collection.Codebooks = []*seguepb.CodebookReference{
+		{Id: 1, Active: true, File: &seguepb.FileReference{Key: codebookKey}},
+	}
 	require.Empty(t, planAt(0).DeletedKeys)
 	input.Pins = nil
 	require.Empty(t, planAt(20).DeletedKeys)

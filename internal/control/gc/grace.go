@@ -46,7 +46,8 @@ func (s *Service) PersistGraceTimes() {
 	s.cluster.RequestStep()
 	for syncutil.Sleep(s.cluster.Context, graceTimesStoreInterval) {
 		data, err := proto.MarshalOptions{Deterministic: true}.Marshal(s.collectGraceTimes())
-		if err == nil && len(data) <= maxGraceTimesBytes && !bytes.Equal(data, stored) && s.values.PutValue(s.cluster.Context, graceTimesValueName, data) == nil {
+		if err == nil && len(data) <= maxGraceTimesBytes && !bytes.Equal(data, stored) &&
+			s.values.PutValue(s.cluster.Context, graceTimesValueName, data) == nil {
 			stored = data
 		}
 	}
@@ -56,7 +57,9 @@ func (s *Service) collectGraceTimes() *seguepb.GraceTimes {
 	s.cluster.Mutex.Lock()
 	defer s.cluster.Mutex.Unlock()
 	maps.DeleteFunc(s.graceTimes, func(collectionID uint64, times *seguepb.CollectionGraceTimes) bool {
-		return s.collections[collectionID] == nil || len(times.GetStartUnixMs()) == 0 && times.GetSuspectGeneration() <= s.cluster.Record.GetConvertedGeneration()
+		return s.collections[collectionID] == nil ||
+			len(times.GetStartUnixMs()) == 0 &&
+				times.GetSuspectGeneration() <= s.cluster.Record.GetConvertedGeneration()
 	})
 	return &seguepb.GraceTimes{Collections: maps.Clone(s.graceTimes)}
 }

@@ -20,7 +20,12 @@ const intentTimeout = 15 * time.Second
 // storeIntent lists the files that a rolled-back record could need in a deletion intent. It includes those that wait
 // for their grace period, so that a bucket which becomes full meanwhile can be freed without a PUT. It returns the
 // files of plan.DeletedKeys that may be deleted, also with an error.
-func (s *Service) storeIntent(ctx context.Context, collection *collectionState, input Input, plan Plan) ([]string, error) {
+func (s *Service) storeIntent(
+	ctx context.Context,
+	collection *collectionState,
+	input Input,
+	plan Plan,
+) ([]string, error) {
 	garbageKeys := slices.AppendSeq(slices.Clone(plan.DeletedKeys), maps.Keys(plan.Remaining))
 	unlisted := map[string]bool{}
 	for _, key := range garbageKeys {
@@ -111,7 +116,12 @@ func (s *Service) deleteAsLeader(ctx context.Context, keys []string) error {
 
 // keepInheritedOrphans removes them from plan if an intent lists a file that the records need. A record has then been
 // rolled back, and a late DELETE would leave the orphans with the last copy of the file's rows.
-func (s *Service) keepInheritedOrphans(ctx context.Context, collection *collectionState, input Input, plan *Plan) error {
+func (s *Service) keepInheritedOrphans(
+	ctx context.Context,
+	collection *collectionState,
+	input Input,
+	plan *Plan,
+) error {
 	fileKeys, err := s.readInheritedIntents(ctx, collection, input, plan)
 	references := input.IndexReferences()
 	isNeeded := func(key string) bool { return references[key].Use != catalog.UseNone }
@@ -128,7 +138,12 @@ func (s *Service) keepInheritedOrphans(ctx context.Context, collection *collecti
 }
 
 // deleteFinishedIntents follows a pass with a listing. It deletes the intents of which no file is left.
-func (s *Service) deleteFinishedIntents(ctx context.Context, collection *collectionState, input Input, plan Plan) error {
+func (s *Service) deleteFinishedIntents(
+	ctx context.Context,
+	collection *collectionState,
+	input Input,
+	plan Plan,
+) error {
 	intents, err := s.cluster.Env.Catalog.ReadDeletionIntents(ctx, input.ID, collection.intents)
 	if len(intents) == 0 {
 		return err

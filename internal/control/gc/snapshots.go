@@ -29,7 +29,10 @@ func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) err
 			continue
 		}
 		for _, shardID := range holderIDs {
-			s.invalidateSuspects(collectionID, catalog.ListFiles(records.Manifests[shardID].GetSnapshots()[snapshot.GetId()]))
+			s.invalidateSuspects(
+				collectionID,
+				catalog.ListFiles(records.Manifests[shardID].GetSnapshots()[snapshot.GetId()]),
+			)
 		}
 		if err := s.releaseSnapshot(ctx, collectionID, snapshot.GetId(), holderIDs); err != nil {
 			return err
@@ -39,7 +42,10 @@ func (s *Service) releaseSnapshots(ctx context.Context, collectionID uint64) err
 }
 
 func containsOldFile(files []*seguepb.FileReference, generation format.Generation) bool {
-	return slices.ContainsFunc(files, func(file *seguepb.FileReference) bool { return compaction.IsOldFile(file, generation) })
+	return slices.ContainsFunc(
+		files,
+		func(file *seguepb.FileReference) bool { return compaction.IsOldFile(file, generation) },
+	)
 }
 
 // countOldSnapshotReferences returns the value of CollectionGraceTimes.old_snapshot_reference_count.
@@ -75,7 +81,8 @@ func (s *Service) invalidateSuspects(collectionID uint64, releasedFiles []*segue
 	s.cluster.Mutex.Lock()
 	defer s.cluster.Mutex.Unlock()
 	collection, generation := s.collections[collectionID], gate.GetConversionTarget(s.cluster.Record.GetGate())
-	if collection == nil || generation <= s.cluster.Record.GetConvertedGeneration() || !containsOldFile(releasedFiles, generation) {
+	if collection == nil || generation <= s.cluster.Record.GetConvertedGeneration() ||
+		!containsOldFile(releasedFiles, generation) {
 		return
 	}
 	collection.cleanGeneration, collection.suspects = 0, nil

@@ -41,7 +41,8 @@ type Attempt struct {
 }
 
 func (a *Attempt) isObsolete() bool {
-	isReplaced := a.Shard != nil && (a.Collection.FindShard(a.Shard.Description.GetId()) == nil || a.Shard.Manifest.GetSealed())
+	isReplaced := a.Shard != nil &&
+		(a.Collection.FindShard(a.Shard.Description.GetId()) == nil || a.Shard.Manifest.GetSealed())
 	return a.Collection.Dropped || !a.Collection.IsIntact || isReplaced
 }
 
@@ -85,7 +86,17 @@ func (r *Runner) StartAttemptLocked(
 			}
 			if !IsTransient(err) {
 				collection.ReportErrorLocked(err.Error())
-				r.cluster.Logger.Warn("task failed", "collection", collection.ID, "attempt", task.AttemptId, "node", worker.GetId(), "error", err)
+				r.cluster.Logger.Warn(
+					"task failed",
+					"collection",
+					collection.ID,
+					"attempt",
+					task.AttemptId,
+					"node",
+					worker.GetId(),
+					"error",
+					err,
+				)
 			}
 		} else if shard != nil && shard.FailedNodeID == worker.GetId() {
 			shard.FailedNodeID = ""
@@ -126,7 +137,12 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 }
 
 // callWorker calls the worker, and releases its slot.
-func (r *Runner) callWorker(ctx context.Context, slot slotKey, worker *seguepb.NodeRegistration, task *seguepb.Task) (result *seguepb.TaskResult, err error) {
+func (r *Runner) callWorker(
+	ctx context.Context,
+	slot slotKey,
+	worker *seguepb.NodeRegistration,
+	task *seguepb.Task,
+) (result *seguepb.TaskResult, err error) {
 	defer func() {
 		r.cluster.Mutex.Lock()
 		defer r.cluster.Mutex.Unlock()
@@ -143,7 +159,12 @@ func (r *Runner) callWorker(ctx context.Context, slot slotKey, worker *seguepb.N
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if generation := r.cluster.Env.Gate.GetWriteGeneration(); generation != task.GetWriteGeneration() {
-		return nil, fmt.Errorf("%w: the write generation is %d, expected %d", errCancelled, generation, task.GetWriteGeneration())
+		return nil, fmt.Errorf(
+			"%w: the write generation is %d, expected %d",
+			errCancelled,
+			generation,
+			task.GetWriteGeneration(),
+		)
 	}
 	err = r.callNode(ctx, worker, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		result, err = seguepb.NewWorkerClient(connection).RunTask(ctx, task)
@@ -153,7 +174,11 @@ func (r *Runner) callWorker(ctx context.Context, slot slotKey, worker *seguepb.N
 }
 
 // callNode runs an RPC, and ends it with errNodeLost when target dies or pauses.
-func (r *Runner) callNode(ctx context.Context, target *seguepb.NodeRegistration, invoke func(context.Context, grpc.ClientConnInterface) error) error {
+func (r *Runner) callNode(
+	ctx context.Context,
+	target *seguepb.NodeRegistration,
+	invoke func(context.Context, grpc.ClientConnInterface) error,
+) error {
 	connection, err := r.connect(target.GetAddress())
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "connect to node %s: %v", target.GetId(), err)
@@ -183,12 +208,20 @@ func isRefusal(err error) bool {
 // IsTransient reports whether err says nothing about the task's inputs.
 func IsTransient(err error) bool {
 	return isRefusal(err) || errors.Is(err, errCancelled) || errors.Is(err, errNodeLost) ||
-		errors.Is(err, compaction.ErrInputsChanged) || errors.Is(err, catalog.ErrFenced) || errors.Is(err, catalog.ErrOutcomeUnknown) ||
+		errors.Is(
+			err,
+			compaction.ErrInputsChanged,
+		) || errors.Is(err, catalog.ErrFenced) || errors.Is(err, catalog.ErrOutcomeUnknown) ||
 		errors.Is(err, catalog.ErrDamaged)
 }
 
 // CommitResult applies a task's result to a manifest by one swap, if every reader can decode it.
-func (r *Runner) CommitResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult, apply func(*seguepb.Manifest) error) error {
+func (r *Runner) CommitResult(
+	ctx context.Context,
+	task *seguepb.Task,
+	result *seguepb.TaskResult,
+	apply func(*seguepb.Manifest) error,
+) error {
 	if err := checkReaders(r.cluster.Host.ListNodes(), task.GetWriteGeneration()); err != nil {
 		return fmt.Errorf("%w: %w", errCancelled, err)
 	}
@@ -204,7 +237,9 @@ func (r *Runner) CommitResult(ctx context.Context, task *seguepb.Task, result *s
 // no other one has verified them all. Otherwise the fault is that replica's own, such as a corrupting disk.
 func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error {
 	request := &seguepb.PrefetchRequest{
-		Files:      catalog.ListFiles(&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()}),
+		Files: catalog.ListFiles(
+			&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()},
+		),
 		Conversion: task.GetConversion(),
 	}
 	replicas := r.cluster.Host.ListReplicas(task.GetCollection().GetId(), task.GetShard().GetId())
@@ -213,7 +248,10 @@ func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result 
 	for _, replica := range replicas {
 		targets = append(targets, r.Pool.Nodes[replica.NodeID])
 	}
-	targets = slices.DeleteFunc(targets, func(target state.Node) bool { return len(request.Files) == 0 || !r.Pool.isResponsive(target) })
+	targets = slices.DeleteFunc(
+		targets,
+		func(target state.Node) bool { return len(request.Files) == 0 || !r.Pool.isResponsive(target) },
+	)
 	r.cluster.Mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()

@@ -151,7 +151,15 @@ func (b *Budget) Run(ctx context.Context) {
 func (b *Budget) stepLocked() {
 	b.observation.RequiredRate = b.requiredRate
 	if congestion := b.controller.Step(b.observation); congestion != "" {
-		b.logger.Info("budget lowered", "cause", congestion, "bytes_per_second", uint64(b.controller.GetRate()), "required_bytes_per_second", uint64(b.requiredRate))
+		b.logger.Info(
+			"budget lowered",
+			"cause",
+			congestion,
+			"bytes_per_second",
+			uint64(b.controller.GetRate()),
+			"required_bytes_per_second",
+			uint64(b.requiredRate),
+		)
 	}
 	b.searchP99Milliseconds = 0
 	if latencies := b.searchLatencies; len(latencies) > 0 {
@@ -176,9 +184,18 @@ func (b *Budget) grantLocked(now time.Time) time.Duration {
 // AcquireBudget returns when the caller may transfer the bytes to or from the bucket.
 func (b *Budget) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error) {
 	if request.GetBytes() > maxRequestBytes {
-		return nil, status.Errorf(codes.InvalidArgument, "bytes is %d, expected at most %d", request.GetBytes(), uint64(maxRequestBytes))
+		return nil, status.Errorf(
+			codes.InvalidArgument,
+			"bytes is %d, expected at most %d",
+			request.GetBytes(),
+			uint64(maxRequestBytes),
+		)
 	}
-	waiting := &throttle.Request{ByteCount: request.GetBytes(), Conversion: request.GetConversion(), Granted: make(chan struct{})}
+	waiting := &throttle.Request{
+		ByteCount:  request.GetBytes(),
+		Conversion: request.GetConversion(),
+		Granted:    make(chan struct{}),
+	}
 	b.mutex.Lock()
 	if b.bucket.CountWaiting() >= maxWaitingRequests {
 		b.mutex.Unlock()

@@ -59,7 +59,11 @@ func TestDamagedRecordIsReportedAndRestoredFromItsCopy(t *testing.T) {
 						require.False(t, result.GetRepaired()[0].GetLosesData())
 						require.Empty(t, result.GetRemaining())
 						c.requireRecovered(1)
-						require.Equal(t, map[string]uint64{"c": 1, "other": 2}, c.mirror.GetDirectory().GetCollections())
+						require.Equal(
+							t,
+							map[string]uint64{"c": 1, "other": 2},
+							c.mirror.GetDirectory().GetCollections(),
+						)
 					})
 				})
 			}
@@ -169,7 +173,9 @@ func TestInheritedOrphansAreDeletedOnlyAfterASecondAudit(t *testing.T) {
 				collectionID := c.createCollection("c", 1, noMetric)
 				c.insertAndFlush(collectionID, 0, 100)
 				c.insertAndFlush(collectionID, 100, 100)
-				oldManifest, input := c.readObject(manifestKey), c.getContents(collectionID, 1).GetSegments()[0].GetFiles()[0]
+				oldManifest, input := c.readObject(
+					manifestKey,
+				), c.getContents(collectionID, 1).GetSegments()[0].GetFiles()[0]
 				c.compact(collectionID)
 				time.Sleep(2 * time.Second)
 				outputKeys := c.listReferencedKeys(collectionID)

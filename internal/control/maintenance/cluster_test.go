@@ -152,7 +152,15 @@ func newTestCluster(t *testing.T, config Config) *testCluster {
 	c.keeper = gate.NewKeeper(c.catalog, 2)
 	require.NoError(t, c.keeper.Check(t.Context()))
 	for _, nodeID := range []string{"data-1", "data-2"} {
-		c.nodes[nodeID] = &testNode{registration: newRegistration(nodeID, 2, node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex)}
+		c.nodes[nodeID] = &testNode{
+			registration: newRegistration(
+				nodeID,
+				2,
+				node.CapabilityFlush,
+				node.CapabilityCompact,
+				node.CapabilityIndex,
+			),
+		}
 	}
 	c.nodes["query"] = &testNode{registration: newRegistration("query", 2, node.CapabilityQuery)}
 	c.nodes["proxy"] = &testNode{registration: newRegistration("proxy", 2, node.CapabilityProxy), writeGeneration: 2}
@@ -169,9 +177,15 @@ func (c *testCluster) startLeader() {
 	env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: store, Catalog: catalog.New(store), Gate: c.keeper}
 	mirror, err := catalog.LoadMirror(c.t.Context(), env.Catalog, cluster.GetHeader().GetEpoch())
 	require.NoError(c.t, err)
-	manager := newManager(state.New(env, mirror, c, c), c.config, c, c.listRegistrations, func(address string) (grpc.ClientConnInterface, error) {
-		return testConnection{cluster: c, nodeID: address}, nil
-	})
+	manager := newManager(
+		state.New(env, mirror, c, c),
+		c.config,
+		c,
+		c.listRegistrations,
+		func(address string) (grpc.ClientConnInterface, error) {
+			return testConnection{cluster: c, nodeID: address}, nil
+		},
+	)
 	c.change(func() { c.manager, c.mirror = manager, mirror })
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -194,12 +208,18 @@ func (c *testCluster) change(mutate func()) {
 func (c *testCluster) buildReport(mirror *catalog.Mirror) *seguepb.NodeReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	log := &seguepb.LogReport{Active: true, EndSequence: uint64(len(c.chunks)) + 1, FirstKnownSequence: c.firstKnownSequence}
+	log := &seguepb.LogReport{
+		Active:             true,
+		EndSequence:        uint64(len(c.chunks)) + 1,
+		FirstKnownSequence: c.firstKnownSequence,
+	}
 	report := &seguepb.NodeReport{Logs: []*seguepb.LogReport{log}}
 	for _, collectionID := range mirror.GetDirectory().GetCollections() {
 		for _, shard := range mirror.GetCollection(collectionID).GetShards() {
 			state := &seguepb.ShardLogState{
-				CollectionId: collectionID, ShardId: shard.GetId(), FlushSequence: mirror.GetManifest(collectionID, shard.GetId()).GetContents().GetFlushSequence(),
+				CollectionId:  collectionID,
+				ShardId:       shard.GetId(),
+				FlushSequence: mirror.GetManifest(collectionID, shard.GetId()).GetContents().GetFlushSequence(),
 			}
 			for _, chunk := range c.chunks[max(state.FlushSequence, c.firstKnownSequence)-1:] {
 				if chunk.collectionID == collectionID {
@@ -209,8 +229,13 @@ func (c *testCluster) buildReport(mirror *catalog.Mirror) *seguepb.NodeReport {
 			state.UnflushedBytes = state.UnflushedRows * testRowBytes
 			log.Shards = append(log.Shards, state)
 			report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
-				CollectionId: collectionID, ShardId: shard.GetId(), Serving: true, DeadRowCounts: c.deadRowCounts,
-				LiveRowCount: uint64(len(c.expected[collectionID])) * (shard.GetRange().GetEnd() - shard.GetRange().GetStart()) / schema.HashSpace,
+				CollectionId:  collectionID,
+				ShardId:       shard.GetId(),
+				Serving:       true,
+				DeadRowCounts: c.deadRowCounts,
+				LiveRowCount: uint64(
+					len(c.expected[collectionID]),
+				) * (shard.GetRange().GetEnd() - shard.GetRange().GetStart()) / schema.HashSpace,
 			})
 		}
 	}
@@ -218,7 +243,10 @@ func (c *testCluster) buildReport(mirror *catalog.Mirror) *seguepb.NodeReport {
 }
 
 func selectInRange(rows []testRow, hashRange *seguepb.HashRange) []testRow {
-	return slices.DeleteFunc(slices.Clone(rows), func(row testRow) bool { return !schema.ContainsHash(hashRange, row.key) })
+	return slices.DeleteFunc(
+		slices.Clone(rows),
+		func(row testRow) bool { return !schema.ContainsHash(hashRange, row.key) },
+	)
 }
 
 func (c *testCluster) ListNodes() (nodes []state.Node) {
@@ -260,7 +288,8 @@ func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.
 	defer c.mutex.Unlock()
 	pin, isHeld := c.heldPins[shardKey{collectionID, shardID}]
 	if !isHeld {
-		if schema.FindShard(c.mirror.GetCollection(collectionID), shardID) == nil || slices.Contains(c.mirror.GetDirectory().GetDroppedCollectionIds(), collectionID) {
+		if schema.FindShard(c.mirror.GetCollection(collectionID), shardID) == nil ||
+			slices.Contains(c.mirror.GetDirectory().GetDroppedCollectionIds(), collectionID) {
 			return nil
 		}
 		pin = math.MaxUint64
@@ -323,7 +352,10 @@ func (c *testCluster) createCollection(name string, shardCount int, metric segue
 		{Id: vectorFieldID, Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Metric: metric},
 	}}}
 	for index := range uint64(shardCount) {
-		hashRange := &seguepb.HashRange{Start: index * schema.HashSpace / uint64(shardCount), End: (index + 1) * schema.HashSpace / uint64(shardCount)}
+		hashRange := &seguepb.HashRange{
+			Start: index * schema.HashSpace / uint64(shardCount),
+			End:   (index + 1) * schema.HashSpace / uint64(shardCount),
+		}
 		record.Shards = append(record.Shards, &seguepb.Shard{Id: uint32(index + 1), Range: hashRange})
 		contents[uint32(index+1)] = &seguepb.ShardContents{}
 	}
@@ -378,7 +410,14 @@ func (c *testCluster) armGate() {
 func (c *testCluster) waitUntil(timeout time.Duration, description string, isDone func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(50 * time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "timeout after %v: %s; status: %v", timeout, description, c.manager.GetStorageStatus())
+		require.True(
+			c.t,
+			time.Now().Before(deadline),
+			"timeout after %v: %s; status: %v",
+			timeout,
+			description,
+			c.manager.GetStorageStatus(),
+		)
 	}
 }
 
@@ -429,7 +468,12 @@ func (c *testCluster) requireExpectedRows(collectionID uint64) {
 		contents := c.getContents(collectionID, shard.GetId())
 		rows, tombstones, err := c.readContents(c.t.Context(), contents)
 		require.NoError(c.t, err)
-		logRows, logTombstones := c.readLog(collectionID, shard, max(contents.GetFlushSequence(), trimPoint), math.MaxUint64)
+		logRows, logTombstones := c.readLog(
+			collectionID,
+			shard,
+			max(contents.GetFlushSequence(), trimPoint),
+			math.MaxUint64,
+		)
 		maps.Copy(tombstones, logTombstones)
 		for _, row := range selectLive(selectInRange(append(rows, logRows...), shard.GetRange()), tombstones) {
 			if _, isDuplicate := actual[row.key]; isDuplicate {
@@ -439,11 +483,23 @@ func (c *testCluster) requireExpectedRows(collectionID uint64) {
 		}
 		for _, segment := range contents.GetSegments() {
 			for _, index := range segment.GetIndexes() {
-				require.True(c.t, slices.ContainsFunc(record.GetCodebooks(), func(codebook *seguepb.CodebookReference) bool { return codebook.GetId() == index.GetCodebookId() }))
+				require.True(
+					c.t,
+					slices.ContainsFunc(
+						record.GetCodebooks(),
+						func(codebook *seguepb.CodebookReference) bool { return codebook.GetId() == index.GetCodebookId() },
+					),
+				)
 			}
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	require.True(c.t, maps.Equal(c.expected[collectionID], actual), "%d live rows, expected %d", len(actual), len(c.expected[collectionID]))
+	require.True(
+		c.t,
+		maps.Equal(c.expected[collectionID], actual),
+		"%d live rows, expected %d",
+		len(actual),
+		len(c.expected[collectionID]),
+	)
 }

@@ -55,7 +55,9 @@ func TestManifestIsReadBeforeThePins(t *testing.T) {
 			_, err := c.mirror.UpdateManifest(t.Context(), collectionID, 1, func(manifest *seguepb.Manifest) error {
 				revision := manifest.GetHeader().GetRevision()
 				c.change(func() { c.heldPins[shardKey{collectionID, 1}] = revision })
-				manifest.Contents.Segments, manifest.RetiredFiles = nil, []*seguepb.RetiredFile{{Key: key, Revision: revision + 1}}
+				manifest.Contents.Segments, manifest.RetiredFiles = nil, []*seguepb.RetiredFile{
+					{Key: key, Revision: revision + 1},
+				}
 				return nil
 			})
 			require.NoError(t, err)
@@ -71,7 +73,15 @@ func TestManifestIsReadBeforeThePins(t *testing.T) {
 func TestOrphansAreDeletedExceptOutputsOfRunningTasksAndLaterEpochs(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 1, noMetric)
-		orphan, later := catalog.FormatDataKey(collectionID, "1-lost", "a"), catalog.FormatDataKey(collectionID, "2-later", "a")
+		orphan, later := catalog.FormatDataKey(
+			collectionID,
+			"1-lost",
+			"a",
+		), catalog.FormatDataKey(
+			collectionID,
+			"2-later",
+			"a",
+		)
 		release := c.holdTasks(isFlush)
 		c.write(collectionID, makeKeys(0, 100), false)
 		for _, key := range []string{orphan, later} {
@@ -142,14 +152,20 @@ func TestDroppedAndIncompleteCollectionsAreDeleted(t *testing.T) {
 }
 
 func (c *testCluster) createSnapshot(name, collectionName string) (expected map[uint64]uint64) {
-	list, err := c.manager.CreateSnapshot(c.t.Context(), &seguepb.SnapshotRequest{Name: name, CollectionName: collectionName})
+	list, err := c.manager.CreateSnapshot(
+		c.t.Context(),
+		&seguepb.SnapshotRequest{Name: name, CollectionName: collectionName},
+	)
 	require.NoError(c.t, err)
 	require.Positive(c.t, list.GetSnapshots()[0].GetSizeBytes())
 	return maps.Clone(c.expected[c.mirror.GetDirectory().GetCollections()[collectionName]])
 }
 
 func (c *testCluster) restoreSnapshot(name, collectionName string, expected map[uint64]uint64) uint64 {
-	_, err := c.manager.RestoreSnapshot(c.t.Context(), &seguepb.SnapshotRequest{Name: name, CollectionName: collectionName})
+	_, err := c.manager.RestoreSnapshot(
+		c.t.Context(),
+		&seguepb.SnapshotRequest{Name: name, CollectionName: collectionName},
+	)
 	require.NoError(c.t, err)
 	collectionID := c.mirror.GetDirectory().GetCollections()[collectionName]
 	c.change(func() { c.expected[collectionID] = expected })
@@ -180,7 +196,11 @@ func TestSnapshotSurvivesConversionSplitsAndDropAndRestoreCopiesItsFiles(t *test
 		require.False(t, c.isConverted(), "the copies have the old format")
 		_, err := c.manager.DropSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "backup"})
 		require.NoError(t, err)
-		c.waitUntil(20*time.Second, "deletion", func() bool { return len(c.listKeys(catalog.FormatCollectionPrefix(sourceID))) == 0 })
+		c.waitUntil(
+			20*time.Second,
+			"deletion",
+			func() bool { return len(c.listKeys(catalog.FormatCollectionPrefix(sourceID))) == 0 },
+		)
 		c.write(restoredID, makeKeys(50, 100), true)
 		c.insertAndFlush(restoredID, 100, 100)
 		c.waitUntil(10*time.Second, "conversion", c.isConverted)
@@ -218,7 +238,10 @@ func TestInterruptedSnapshotAndRestoreLeaveNothingOnceTheSnapshotIsDropped(t *te
 		var group sync.WaitGroup
 		var createError, restoreError error
 		group.Go(func() {
-			_, restoreError = c.manager.RestoreSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "complete", CollectionName: "restored"})
+			_, restoreError = c.manager.RestoreSnapshot(
+				t.Context(),
+				&seguepb.SnapshotRequest{Name: "complete", CollectionName: "restored"},
+			)
 		})
 		time.Sleep(time.Second)
 		_, err := c.manager.DropSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "complete"})
@@ -230,12 +253,19 @@ func TestInterruptedSnapshotAndRestoreLeaveNothingOnceTheSnapshotIsDropped(t *te
 			return apply()
 		})
 		group.Go(func() {
-			_, createError = c.manager.CreateSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "partial", CollectionName: "c"})
+			_, createError = c.manager.CreateSnapshot(
+				t.Context(),
+				&seguepb.SnapshotRequest{Name: "partial", CollectionName: "c"},
+			)
 		})
 		time.Sleep(time.Second)
 		c.stopLeader()
 		group.Wait()
-		require.Equal(t, []codes.Code{codes.Unavailable, codes.Unavailable}, []codes.Code{status.Code(createError), status.Code(restoreError)})
+		require.Equal(
+			t,
+			[]codes.Code{codes.Unavailable, codes.Unavailable},
+			[]codes.Code{status.Code(createError), status.Code(restoreError)},
+		)
 		require.Len(t, c.mirror.GetManifest(collectionID, 1).GetSnapshots(), 2)
 
 		c.startLeader()
@@ -275,7 +305,10 @@ func TestInvalidSnapshotRequestsAreRefused(t *testing.T) {
 			{c.manager.RestoreSnapshot, "missing", "d", codes.NotFound},
 			{c.manager.DropSnapshot, "missing", "", codes.NotFound},
 		} {
-			_, err := test.call(t.Context(), &seguepb.SnapshotRequest{Name: test.name, CollectionName: test.collectionName})
+			_, err := test.call(
+				t.Context(),
+				&seguepb.SnapshotRequest{Name: test.name, CollectionName: test.collectionName},
+			)
 			require.Equal(t, test.expected, status.Code(err), "name %q, collection %q", test.name, test.collectionName)
 		}
 	})
@@ -289,7 +322,11 @@ func TestObjectsThatArriveAfterAListingAreDeleted(t *testing.T) {
 				_, err := c.store.Put(t.Context(), key, nil, objstore.PutOptions{})
 				require.NoError(t, err)
 			}
-			c.waitUntil(time.Minute, "deletion", func() bool { return len(c.listKeys(keys[0])) == 0 && len(c.listKeys(keys[len(keys)-1])) == 0 })
+			c.waitUntil(
+				time.Minute,
+				"deletion",
+				func() bool { return len(c.listKeys(keys[0])) == 0 && len(c.listKeys(keys[len(keys)-1])) == 0 },
+			)
 		}
 		keptID, droppedID := c.createCollection("kept", 1, noMetric), c.createCollection("dropped", 1, noMetric)
 		time.Sleep(20 * time.Minute)
@@ -313,7 +350,13 @@ func TestConversionCompletesUnderLeadersWithTermsShorterThanTheGracePeriod(t *te
 		oldKeys, startTime := c.listOldKeys(), time.Now()
 		c.armGate()
 		for ; !c.isConverted(); time.Sleep(6 * time.Second) {
-			require.Less(t, time.Since(startTime), config.GracePeriod+30*time.Second, "status: %v", c.manager.GetStorageStatus())
+			require.Less(
+				t,
+				time.Since(startTime),
+				config.GracePeriod+30*time.Second,
+				"status: %v",
+				c.manager.GetStorageStatus(),
+			)
 			if time.Since(startTime) < config.GracePeriod {
 				require.Subset(t, c.listOldKeys(), oldKeys, "a new leader must not shorten the grace period")
 			}
@@ -332,7 +375,15 @@ func TestOtherCollectionsConvertWhileRestoresOfAnOldSnapshotContinue(t *testing.
 	config := newTestConfig()
 	config.GracePeriod = 10 * time.Second
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
-		sourceID, otherID := c.createCollection("source", 2, seguepb.Metric_METRIC_L2), c.createCollection("other", 4, seguepb.Metric_METRIC_L2)
+		sourceID, otherID := c.createCollection(
+			"source",
+			2,
+			seguepb.Metric_METRIC_L2,
+		), c.createCollection(
+			"other",
+			4,
+			seguepb.Metric_METRIC_L2,
+		)
 		c.insertAndFlush(sourceID, 0, 3000)
 		c.insertAndFlush(otherID, 0, 6000)
 		time.Sleep(5 * time.Second)
@@ -340,8 +391,14 @@ func TestOtherCollectionsConvertWhileRestoresOfAnOldSnapshotContinue(t *testing.
 		c.write(otherID, makeKeys(0, 10), true)
 		oldEndSequence := uint64(len(c.chunks)) + 1
 		hasOldFiles := func() bool {
-			return slices.ContainsFunc(c.listOldKeys(), func(key string) bool { return strings.HasPrefix(key, catalog.FormatCollectionPrefix(otherID)) }) ||
-				slices.ContainsFunc(c.listReferencedKeys(sourceID), func(key string) bool { return slices.Contains(c.listOldKeys(), key) })
+			return slices.ContainsFunc(
+				c.listOldKeys(),
+				func(key string) bool { return strings.HasPrefix(key, catalog.FormatCollectionPrefix(otherID)) },
+			) ||
+				slices.ContainsFunc(
+					c.listReferencedKeys(sourceID),
+					func(key string) bool { return slices.Contains(c.listOldKeys(), key) },
+				)
 		}
 		c.armGate()
 		// Each restore starts as soon as the previous one has ended, so old files never run out.

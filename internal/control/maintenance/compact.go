@@ -67,7 +67,10 @@ func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, 
 		}
 	}
 	return float64(peerBytes) < bytesPerSecond*admissionDuration.Seconds() ||
-		unusedDuration.Seconds() >= min(max(float64(task.InputBytes)/bytesPerSecond/4, minUnusedDuration.Seconds()), maxUnusedDuration.Seconds())
+		unusedDuration.Seconds() >= min(
+			max(float64(task.InputBytes)/bytesPerSecond/4, minUnusedDuration.Seconds()),
+			maxUnusedDuration.Seconds(),
+		)
 }
 
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
@@ -79,7 +82,8 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			for _, task := range shard.running {
 				running.addTask(task)
 			}
-			if freeCount <= 0 || !collection.IsIntact || collection.training.running || shard.manual != shard.options.manual {
+			if freeCount <= 0 || !collection.IsIntact || collection.training.running ||
+				shard.manual != shard.options.manual {
 				continue
 			}
 			for index, task := range shard.planned {
@@ -95,7 +99,10 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
 			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
-	if first := slices.IndexFunc(candidates, func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion }); first > 0 {
+	if first := slices.IndexFunc(
+		candidates,
+		func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion },
+	); first > 0 {
 		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
 		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
 	}
@@ -112,7 +119,11 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		if !running.admitsTask(candidate.task, usage.BytesPerSecond, unusedDuration) {
 			continue
 		}
-		request := jobs.WorkerRequest{Capability: getCapability(candidate.task), Inputs: candidate.task.Inputs, LastResortID: candidate.shard.FailedNodeID}
+		request := jobs.WorkerRequest{
+			Capability:   getCapability(candidate.task),
+			Inputs:       candidate.task.Inputs,
+			LastResortID: candidate.shard.FailedNodeID,
+		}
 		var worker *seguepb.NodeRegistration
 		if candidate.task.Trigger == compaction.TriggerConversion {
 			worker = m.headroom.selectWorker(&m.runner.Pool, request, candidate)
@@ -140,8 +151,10 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 	// The debt of a shard, and so the selection of the next early merge, depends on its running merge.
 	shard.isStale = shard.isStale || planned.Trigger == compaction.TriggerDeadRows
 	task := &seguepb.Task{
-		Inputs: planned.Inputs, TargetSegmentBytes: planned.TargetSegmentBytes, Conversion: planned.Trigger == compaction.TriggerConversion,
-		Operation: &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
+		Inputs:             planned.Inputs,
+		TargetSegmentBytes: planned.TargetSegmentBytes,
+		Conversion:         planned.Trigger == compaction.TriggerConversion,
+		Operation:          &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
 	}
 	if planned.MergeTombstones != nil {
 		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
@@ -160,8 +173,23 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		m.headroom.releaseTask(planned)
 		if err == nil {
 			shard.manual = shard.manual && planned.Trigger != compaction.TriggerManual
-			m.cluster.Logger.Info("compaction committed", "collection", shard.collection.ID, "shard", task.GetShard().GetId(), "trigger", planned.Trigger.String(),
-				"input_count", len(planned.ListInputIDs()), "input_bytes", planned.InputBytes, "node", worker.GetId(), "duration", time.Since(startTime))
+			m.cluster.Logger.Info(
+				"compaction committed",
+				"collection",
+				shard.collection.ID,
+				"shard",
+				task.GetShard().GetId(),
+				"trigger",
+				planned.Trigger.String(),
+				"input_count",
+				len(planned.ListInputIDs()),
+				"input_bytes",
+				planned.InputBytes,
+				"node",
+				worker.GetId(),
+				"duration",
+				time.Since(startTime),
+			)
 		} else if !jobs.IsTransient(err) {
 			for _, inputID := range listSuspectInputs(planned, err) {
 				shard.failures[inputID] = cmp.Or(shard.failures[inputID], &jobs.Backoff{})
@@ -174,9 +202,10 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 // listSuspectInputs returns the inputs that err names a file of, or else all inputs.
 func listSuspectInputs(task *compaction.Task, err error) (inputIDs []string) {
 	for _, segment := range task.Inputs.GetSegments() {
-		if task.MergeTombstones == nil && slices.ContainsFunc(catalog.ListSegmentFiles(segment), func(file *seguepb.FileReference) bool {
-			return strings.Contains(err.Error(), file.GetKey())
-		}) {
+		if task.MergeTombstones == nil &&
+			slices.ContainsFunc(catalog.ListSegmentFiles(segment), func(file *seguepb.FileReference) bool {
+				return strings.Contains(err.Error(), file.GetKey())
+			}) {
 			inputIDs = append(inputIDs, segment.GetId())
 		}
 	}

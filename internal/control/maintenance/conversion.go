@@ -85,7 +85,11 @@ func (m *Manager) measureConversionLocked(now time.Time) {
 		}
 	}
 	conversion.filesConverted = remainingBytes == 0 && m.garbage.IsCleanLocked(goal.generation)
-	conversion.byteRate.addAmount(max(float64(conversion.remainingBytes)-float64(remainingBytes), 0), now, rateTimeConstant)
+	conversion.byteRate.addAmount(
+		max(float64(conversion.remainingBytes)-float64(remainingBytes), 0),
+		now,
+		rateTimeConstant,
+	)
 	conversion.remainingBytes = remainingBytes
 }
 

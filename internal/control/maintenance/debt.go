@@ -53,7 +53,11 @@ func (m *Manager) applyDebtLocked(now time.Time) {
 				shard.flush.byteRate.sampleTime = now
 			}
 			shard.flush.byteRate.addAmount(0, now, flushRateTimeConstant)
-			requiredRate += compaction.ComputeRequiredRate(shard.debt, shard.flush.byteRate.perSecond, shard.flush.replicaCount)
+			requiredRate += compaction.ComputeRequiredRate(
+				shard.debt,
+				shard.flush.byteRate.perSecond,
+				shard.flush.replicaCount,
+			)
 			if shard.isOverloaded() {
 				overloadedIDs[collection.ID] = true
 			}

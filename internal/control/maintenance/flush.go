@@ -80,12 +80,16 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			}
 			log := shard.Description.GetLog()
 			input := compaction.FlushInput{
-				FlushSequence: shard.GetFlushSequence(), Log: m.cluster.Logs[log].Report, State: shard.LogState,
+				FlushSequence:    shard.GetFlushSequence(),
+				Log:              m.cluster.Logs[log].Report,
+				State:            shard.LogState,
 				RequiredSequence: max(shard.RequiredSequence, m.getConversionSequenceLocked(log, now)),
 				IdleAge:          now.Sub(shard.flush.changeTime),
-				Urgent:           collection.training.needsFlush || shard.LogState.GetUnflushedBytes() >= urgentBytes[log],
-				FlushBytes:       m.config.FlushBytes, FlushInterval: m.config.FlushInterval,
-				IdleInterval: max(m.config.FlushInterval, time.Duration(m.cluster.ShardCount)*idleIntervalPerShard),
+				Urgent: collection.training.needsFlush ||
+					shard.LogState.GetUnflushedBytes() >= urgentBytes[log],
+				FlushBytes:    m.config.FlushBytes,
+				FlushInterval: m.config.FlushInterval,
+				IdleInterval:  max(m.config.FlushInterval, time.Duration(m.cluster.ShardCount)*idleIntervalPerShard),
 			}
 			if input.IsIdle() || input.Log.GetEndSequence() <= input.FlushSequence {
 				shard.flush.dirtyTime = time.Time{}
@@ -112,7 +116,9 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 		}
 		// The log's owner has the records in memory.
 		worker := m.runner.Pool.SelectWorker(jobs.WorkerRequest{
-			Capability: node.CapabilityFlush, PreferredID: m.cluster.Host.GetLogOwner(flush.shard.Description.GetLog()), LastResortID: flush.shard.FailedNodeID,
+			Capability:   node.CapabilityFlush,
+			PreferredID:  m.cluster.Host.GetLogOwner(flush.shard.Description.GetLog()),
+			LastResortID: flush.shard.FailedNodeID,
 		})
 		if worker == nil {
 			return
@@ -135,8 +141,10 @@ func (m *Manager) planPipelinedFlushLocked(shard *shardState) (endSequence uint6
 	running, sequence := shard.flush.running, shard.GetFlushSequence()
 	endSequence = m.cluster.Logs[shard.Description.GetLog()].Report.GetEndSequence()
 	// If the first one does not start at the flush sequence, its predecessor has failed, and so will it.
-	if len(running) >= maxPipelineDepth || running[0].fromSequence != sequence || shard.LogState.GetFlushSequence() != sequence ||
-		shard.Manifest.GetSealed() || endSequence <= running[len(running)-1].endSequence ||
+	if len(running) >= maxPipelineDepth || running[0].fromSequence != sequence ||
+		shard.LogState.GetFlushSequence() != sequence ||
+		shard.Manifest.GetSealed() ||
+		endSequence <= running[len(running)-1].endSequence ||
 		shard.countUnassignedBytes() < max(pipelinedSegmentCount*m.config.SegmentBytes, m.config.FlushBytes) {
 		return 0
 	}
@@ -152,7 +160,9 @@ func (m *Manager) admitDeferrableFlushLocked(now time.Time) bool {
 	if earliest := now.Add(-maxStepInterval); m.nextFlushTime.Before(earliest) {
 		m.nextFlushTime = earliest
 	}
-	m.nextFlushTime = m.nextFlushTime.Add(min(m.config.FlushInterval/4, flushRoundDuration) / time.Duration(m.cluster.ShardCount))
+	m.nextFlushTime = m.nextFlushTime.Add(
+		min(m.config.FlushInterval/4, flushRoundDuration) / time.Duration(m.cluster.ShardCount),
+	)
 	return true
 }
 
@@ -174,14 +184,19 @@ func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 	m.advanceCount++
 	collectionID, shardID := shard.collection.ID, shard.Description.GetId()
 	m.runner.StartJob(func() error {
-		return m.cluster.UpdateManifest(m.cluster.Context, collectionID, shardID, func(manifest *seguepb.Manifest) error {
-			if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() >= endSequence {
-				return catalog.ErrUnchanged
-			}
-			manifest.Contents = cmp.Or(manifest.GetContents(), &seguepb.ShardContents{})
-			manifest.Contents.FlushSequence = endSequence
-			return nil
-		})
+		return m.cluster.UpdateManifest(
+			m.cluster.Context,
+			collectionID,
+			shardID,
+			func(manifest *seguepb.Manifest) error {
+				if manifest.GetSealed() || manifest.GetContents().GetFlushSequence() >= endSequence {
+					return catalog.ErrUnchanged
+				}
+				manifest.Contents = cmp.Or(manifest.GetContents(), &seguepb.ShardContents{})
+				manifest.Contents.FlushSequence = endSequence
+				return nil
+			},
+		)
 	}, func(err error) {
 		m.advanceCount--
 		shard.flush.advancing = false
@@ -218,7 +233,10 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
 	}, func(err error) {
-		shard.flush.running = slices.DeleteFunc(shard.flush.running, func(other *runningFlush) bool { return other == running })
+		shard.flush.running = slices.DeleteFunc(
+			shard.flush.running,
+			func(other *runningFlush) bool { return other == running },
+		)
 		close(running.done)
 		shard.flush.backoff.RecordUnlessTransient(err)
 		if err == nil {

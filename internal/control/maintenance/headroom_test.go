@@ -17,7 +17,11 @@ import (
 )
 
 // setResources sets the report of every node that has capability. A query node holds every shard of collectionID.
-func (c *testCluster) setResources(capability string, collectionID uint64, report *seguepb.NodeReport) (nodeIDs []string) {
+func (c *testCluster) setResources(
+	capability string,
+	collectionID uint64,
+	report *seguepb.NodeReport,
+) (nodeIDs []string) {
 	c.change(func() {
 		for nodeID, member := range c.nodes {
 			if slices.Contains(member.registration.GetCapabilities(), capability) {
@@ -40,7 +44,10 @@ func TestConversionWaitsForHeadroomAndResumesByItself(t *testing.T) {
 		"free cache disk":  {CacheFreeBytes: new(uint64(10))},
 	} {
 		for _, capability := range []string{node.CapabilityQuery, node.CapabilityCompact} {
-			t.Run(resource+"/"+capability, func(t *testing.T) { checkConversionWaits(t, capability, resource, shortage) })
+			t.Run(
+				resource+"/"+capability,
+				func(t *testing.T) { checkConversionWaits(t, capability, resource, shortage) },
+			)
 		}
 	}
 }

@@ -64,7 +64,13 @@ func New(env *node.Env, mirror *catalog.Mirror, host state.Host, config Config) 
 	connect := func(address string) (grpc.ClientConnInterface, error) {
 		return env.Peers.GetTransientConnection(address), nil
 	}
-	return newManager(state.New(env, mirror, host, env.Log), config, env.Membership, env.Membership.ListNodes, connect), nil
+	return newManager(
+		state.New(env, mirror, host, env.Log),
+		config,
+		env.Membership,
+		env.Membership.ListNodes,
+		connect,
+	), nil
 }
 
 func newManager(

@@ -32,7 +32,12 @@ const (
 
 // newTestConfig has no grace period, so that no test can depend on one.
 func newTestConfig() Config {
-	return Config{FlushBytes: 50 * testRowBytes, SegmentBytes: segmentRows * testRowBytes, MinTrainingRows: 200, GracePeriod: -1}
+	return Config{
+		FlushBytes:      50 * testRowBytes,
+		SegmentBytes:    segmentRows * testRowBytes,
+		MinTrainingRows: 200,
+		GracePeriod:     -1,
+	}
 }
 
 func runWithCluster(t *testing.T, config Config, test func(t *testing.T, c *testCluster)) {
@@ -43,14 +48,21 @@ func runWithCluster(t *testing.T, config Config, test func(t *testing.T, c *test
 func (c *testCluster) isConverted() bool { return c.manager.GetStorageStatus().GetConverted() }
 
 func (c *testCluster) listOldKeys() []string {
-	return slices.DeleteFunc(c.listKeys(catalog.CollectionsPrefix), func(key string) bool { return !strings.HasSuffix(key, ".v1") || strings.Contains(key, "codebook") })
+	return slices.DeleteFunc(
+		c.listKeys(catalog.CollectionsPrefix),
+		func(key string) bool { return !strings.HasSuffix(key, ".v1") || strings.Contains(key, "codebook") },
+	)
 }
 
 func TestShardFlushesByVolumeAndByAgeAndTheLogIsTrimmed(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 1, noMetric)
 		c.write(collectionID, makeKeys(0, 60), false)
-		c.waitUntil(time.Second, "flush by volume", func() bool { return c.getContents(collectionID, 1).GetFlushSequence() == 2 })
+		c.waitUntil(
+			time.Second,
+			"flush by volume",
+			func() bool { return c.getContents(collectionID, 1).GetFlushSequence() == 2 },
+		)
 		c.write(collectionID, makeKeys(60, 5), false)
 		time.Sleep(55 * time.Second)
 		require.EqualValues(t, 2, c.getContents(collectionID, 1).GetFlushSequence())
@@ -82,7 +94,11 @@ func TestPipelinedFlushesCommitInOrderAndRestartAfterAFailure(t *testing.T) {
 			require.Equal(t, maxPipelineDepth, c.countTasks(isFlush))
 			require.EqualValues(t, 1, c.getContents(collectionID, 1).GetFlushSequence())
 			close(released)
-			c.waitUntil(10*time.Second, "all flushes", func() bool { return c.getContents(collectionID, 1).GetFlushSequence() == maxPipelineDepth+3 })
+			c.waitUntil(
+				10*time.Second,
+				"all flushes",
+				func() bool { return c.getContents(collectionID, 1).GetFlushSequence() == maxPipelineDepth+3 },
+			)
 			require.Equal(t, maxPipelineDepth+1, c.countTasks(isFlush))
 			c.requireExpectedRows(collectionID)
 			c.waitUntil(time.Minute, "garbage collection", func() bool { return c.hasNoGarbage(collectionID) })
@@ -189,9 +205,13 @@ func TestArmedGateOnAnIdleClusterIsCommittedAndConverted(t *testing.T) {
 		require.EqualValues(t, len(c.chunks)+1, c.getTrimPoint())
 		require.EqualValues(t, 2, c.keeper.GetCluster().GetConvertedGeneration())
 		require.Equal(t, 1, c.countTasks(func(task *seguepb.Task) bool { return task.GetTrain() != nil }))
-		require.True(t, slices.ContainsFunc(c.getContents(collectionID, 1).GetSegments(), func(segment *seguepb.Segment) bool {
-			return segment.GetRunId() == runID && c.prefetched[segment.GetFiles()[0].GetKey()]
-		}), "converted segments are prefetched and keep their run")
+		require.True(
+			t,
+			slices.ContainsFunc(c.getContents(collectionID, 1).GetSegments(), func(segment *seguepb.Segment) bool {
+				return segment.GetRunId() == runID && c.prefetched[segment.GetFiles()[0].GetKey()]
+			}),
+			"converted segments are prefetched and keep their run",
+		)
 		c.requireExpectedRows(collectionID)
 	})
 }
@@ -202,13 +222,22 @@ func TestConvertedWaitsForProxiesPinsAndOrphans(t *testing.T) {
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 1, noMetric)
 		c.insertAndFlush(collectionID, 0, 300)
-		_, err := c.store.Put(t.Context(), catalog.FormatDataKey(collectionID, "1-lost", "segment.v1"), nil, objstore.PutOptions{})
+		_, err := c.store.Put(
+			t.Context(),
+			catalog.FormatDataKey(collectionID, "1-lost", "segment.v1"),
+			nil,
+			objstore.PutOptions{},
+		)
 		require.NoError(t, err)
 		c.change(func() { c.nodes["proxy"].writeGeneration = 1 })
 		c.armGate()
 		time.Sleep(time.Minute)
 		require.False(t, c.isConverted())
-		require.Equal(t, []string{"proxy proxy has not reported write generation 2"}, c.manager.GetStorageStatus().GetBlockers())
+		require.Equal(
+			t,
+			[]string{"proxy proxy has not reported write generation 2"},
+			c.manager.GetStorageStatus().GetBlockers(),
+		)
 		require.Empty(t, c.listOldKeys())
 		c.write(collectionID, makeKeys(300, 5), false)
 		c.change(func() { c.nodes["proxy"].writeGeneration = 2 })
@@ -218,7 +247,10 @@ func TestConvertedWaitsForProxiesPinsAndOrphans(t *testing.T) {
 }
 
 func (c *testCluster) setConversionPaused(paused bool) {
-	_, err := c.keeper.Update(c.t.Context(), func(cluster *seguepb.ClusterRecord) error { cluster.ConversionPaused = paused; return nil })
+	_, err := c.keeper.Update(
+		c.t.Context(),
+		func(cluster *seguepb.ClusterRecord) error { cluster.ConversionPaused = paused; return nil },
+	)
 	require.NoError(c.t, err)
 }
 
@@ -296,7 +328,11 @@ func TestPausedWorkerAndPausedReplicaDoNotBlockConversion(t *testing.T) {
 		c.insertAndFlush(collectionID, 0, 1000)
 		c.change(func() { c.nodes["data-1"].pausedAt, c.nodes["query"].pausedAt = time.Now(), time.Now() })
 		c.armGate()
-		c.waitUntil(jobs.ReportTimeout+2*time.Second, "rewrites", func() bool { return c.manager.GetStorageStatus().GetSegmentCounts()[1] == 0 })
+		c.waitUntil(
+			jobs.ReportTimeout+2*time.Second,
+			"rewrites",
+			func() bool { return c.manager.GetStorageStatus().GetSegmentCounts()[1] == 0 },
+		)
 		c.requireExpectedRows(collectionID)
 	})
 }
@@ -308,7 +344,10 @@ func TestFailingSegmentIsBackedOffAndNamedWhileTheOthersFinish(t *testing.T) {
 		broken := c.getContents(collectionID, 1).GetSegments()[3]
 		c.change(func() {
 			c.interceptTask = func(_ context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
-				if slices.ContainsFunc(task.GetInputs().GetSegments(), func(input *seguepb.Segment) bool { return input.GetId() == broken.GetId() }) {
+				if slices.ContainsFunc(
+					task.GetInputs().GetSegments(),
+					func(input *seguepb.Segment) bool { return input.GetId() == broken.GetId() },
+				) {
 					return fmt.Errorf("cannot decode %s", broken.GetFiles()[0].GetKey())
 				}
 				return nil
@@ -335,15 +374,25 @@ func TestCodebookIsTrainedRetrainedAndRetired(t *testing.T) {
 		waitForIndex := func() *seguepb.CodebookReference {
 			time.Sleep(time.Second)
 			c.waitUntil(10*time.Second, "index", func() bool {
-				state, err := c.manager.GetCollectionState(t.Context(), &seguepb.CollectionRequest{CollectionId: collectionID})
+				state, err := c.manager.GetCollectionState(
+					t.Context(),
+					&seguepb.CollectionRequest{CollectionId: collectionID},
+				)
 				require.NoError(t, err)
-				return state.GetPendingIndexRowCount() == 0 && len(c.mirror.GetCollection(collectionID).GetCodebooks()) == 1 && c.hasNoGarbage(collectionID)
+				return state.GetPendingIndexRowCount() == 0 &&
+					len(c.mirror.GetCollection(collectionID).GetCodebooks()) == 1 &&
+					c.hasNoGarbage(collectionID)
 			})
 			c.requireExpectedRows(collectionID)
 			return c.mirror.GetCollection(collectionID).GetCodebooks()[0]
 		}
 		c.write(collectionID, makeKeys(0, 250), false)
-		require.EqualValues(t, 250, waitForIndex().GetTrainedRowCount(), "the first codebook does not wait for a regular flush")
+		require.EqualValues(
+			t,
+			250,
+			waitForIndex().GetTrainedRowCount(),
+			"the first codebook does not wait for a regular flush",
+		)
 		c.insertAndFlush(collectionID, 250, 700)
 		require.EqualValues(t, 250, waitForIndex().GetTrainedRowCount())
 		c.insertAndFlush(collectionID, 950, 200)
@@ -358,12 +407,14 @@ func TestSplitResumesAfterACrashAtEachSwap(t *testing.T) {
 			config.SplitRows = 500
 			runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 				collectionID := c.createCollection("c", 1, noMetric)
-				c.leaderStore.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-					if request.Method == "PUT" && strings.HasSuffix(request.Key, failingKey) {
-						return errors.New("connection refused")
-					}
-					return apply()
-				})
+				c.leaderStore.SetInterceptor(
+					func(_ context.Context, request objstore.Request, apply func() error) error {
+						if request.Method == "PUT" && strings.HasSuffix(request.Key, failingKey) {
+							return errors.New("connection refused")
+						}
+						return apply()
+					},
+				)
 				c.insertAndFlush(collectionID, 0, 600)
 				time.Sleep(2 * time.Second)
 				require.True(t, c.mirror.GetManifest(collectionID, 1).GetSealed())

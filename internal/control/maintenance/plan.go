@@ -98,7 +98,8 @@ func (c *collectionState) syncShards(now time.Time) {
 		if shard == nil {
 			shard = &shardState{Shard: current, collection: c, failures: map[string]*jobs.Backoff{}}
 		}
-		if shard.stored.Manifest == nil || shard.stored.Manifest.GetContents().GetFlushSequence() != shard.GetFlushSequence() {
+		if shard.stored.Manifest == nil ||
+			shard.stored.Manifest.GetContents().GetFlushSequence() != shard.GetFlushSequence() {
 			shard.flush.changeTime, shard.flush.dirtyTime = now, time.Time{}
 		}
 		shard.isStale = shard.isStale || shard.stored.Manifest != shard.Manifest || shard.stored.Collection != c.Record
@@ -130,10 +131,16 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 			shard.shortage = memoryShortage{}
 		}
 		options := planOptions{
-			generation: gate.GetWriteGeneration(m.cluster.Record.GetGate()), paused: m.cluster.Record.GetConversionPaused(),
+			generation: gate.GetWriteGeneration(
+				m.cluster.Record.GetGate(),
+			),
+			paused:           m.cluster.Record.GetConversionPaused(),
 			conversionTarget: gate.GetConversionTarget(m.cluster.Record.GetGate()),
-			loading:          collection.training.loading, training: collection.training.running, manual: shard.manual,
-			mergeEarly: shard == collection.earlyMergeShard, maxMemoryBytes: shard.shortage.maxMemoryBytes,
+			loading:          collection.training.loading,
+			training:         collection.training.running,
+			manual:           shard.manual,
+			mergeEarly:       shard == collection.earlyMergeShard,
+			maxMemoryBytes:   shard.shortage.maxMemoryBytes,
 		}
 		if !shard.isStale && options == shard.options && (shard.replanTime.IsZero() || now.Before(shard.replanTime)) {
 			continue
@@ -141,10 +148,17 @@ func (m *Manager) replanLocked(collection *collectionState, now time.Time) {
 		shard.isStale, shard.options, shard.planTime = false, options, now
 		shard.stored.DeadRowCounts = shard.Replica.GetDeadRowCounts()
 		input := compaction.Input{
-			Shard: shard.stored, Generation: options.generation, SegmentBytes: m.config.SegmentBytes,
-			Running: shard.running, Failures: shard.refreshFailures(now),
-			Manual: options.manual, Loading: options.loading, Training: options.training, ConversionPaused: options.paused,
-			MergeEarly: options.mergeEarly, MaxMemoryBytes: options.maxMemoryBytes,
+			Shard:            shard.stored,
+			Generation:       options.generation,
+			SegmentBytes:     m.config.SegmentBytes,
+			Running:          shard.running,
+			Failures:         shard.refreshFailures(now),
+			Manual:           options.manual,
+			Loading:          options.loading,
+			Training:         options.training,
+			ConversionPaused: options.paused,
+			MergeEarly:       options.mergeEarly,
+			MaxMemoryBytes:   options.maxMemoryBytes,
 		}
 		shard.planned, shard.debt, hasChanged = compaction.Plan(input), compaction.MeasureDebt(input), true
 		if shard.manual && !shard.hasTasks() {
@@ -174,8 +188,14 @@ func (s *shardState) refreshFailures(now time.Time) map[string]compaction.Failur
 	}
 	contents, failures := s.Manifest.GetContents(), map[string]compaction.Failure{}
 	for inputID, failure := range s.failures {
-		if !slices.ContainsFunc(contents.GetSegments(), func(segment *seguepb.Segment) bool { return segment.GetId() == inputID }) &&
-			!slices.ContainsFunc(contents.GetTombstoneFiles(), func(file *seguepb.TombstoneFile) bool { return file.GetFile().GetKey() == inputID }) {
+		if !slices.ContainsFunc(
+			contents.GetSegments(),
+			func(segment *seguepb.Segment) bool { return segment.GetId() == inputID },
+		) &&
+			!slices.ContainsFunc(
+				contents.GetTombstoneFiles(),
+				func(file *seguepb.TombstoneFile) bool { return file.GetFile().GetKey() == inputID },
+			) {
 			delete(s.failures, inputID)
 			continue
 		}

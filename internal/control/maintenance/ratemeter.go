@@ -12,6 +12,8 @@ type rateMeter struct {
 }
 
 func (r *rateMeter) addAmount(amount float64, now time.Time, timeConstant time.Duration) {
-	r.perSecond = r.perSecond*math.Exp(-now.Sub(r.sampleTime).Seconds()/timeConstant.Seconds()) + amount/timeConstant.Seconds()
+	r.perSecond = r.perSecond*math.Exp(
+		-now.Sub(r.sampleTime).Seconds()/timeConstant.Seconds(),
+	) + amount/timeConstant.Seconds()
 	r.sampleTime = now
 }

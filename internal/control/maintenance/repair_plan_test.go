@@ -56,7 +56,9 @@ func TestUnlistedSnapshotFromBeforeASplitIsRecovered(t *testing.T) {
 	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
 		creation, err := c.mirror.BeginCreation(t.Context())
 		require.NoError(t, err)
-		record := &seguepb.CollectionRecord{Shards: []*seguepb.Shard{{Range: &seguepb.HashRange{End: schema.HashSpace}}}}
+		record := &seguepb.CollectionRecord{
+			Shards: []*seguepb.Shard{{Range: &seguepb.HashRange{End: schema.HashSpace}}},
+		}
 		require.NoError(t, creation.Commit(t.Context(), "c", record, map[uint32]*seguepb.ShardContents{0: {}}))
 		creation.End(t.Context())
 		c.change(func() { c.expected[1] = map[uint64]uint64{} })

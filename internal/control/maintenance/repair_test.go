@@ -124,7 +124,12 @@ func TestManifestWithoutACopyContinuesAtTheTrimPoint(t *testing.T) {
 				c.requireFrozen(1)
 				require.Contains(t, c.repair().GetRepaired()[0].GetRemedy(),
 					"loses the shard's writes and deletes in chunks [1, 2)")
-				require.Greater(t, c.mirror.GetManifest(1, 1).GetHeader().GetRevision(), revision, "replicas hold that revision")
+				require.Greater(
+					t,
+					c.mirror.GetManifest(1, 1).GetHeader().GetRevision(),
+					revision,
+					"replicas hold that revision",
+				)
 				c.requireRecovered(1)
 			})
 		})

@@ -36,12 +36,27 @@ const keyFieldID, vectorDimension = 100, 8
 
 var vectorSchema = &seguepb.Schema{Fields: []*seguepb.Field{
 	{Id: keyFieldID, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
-	{Id: vectorFieldID, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: vectorDimension, Metric: seguepb.Metric_METRIC_L2},
+	{
+		Id:        vectorFieldID,
+		Name:      "vector",
+		Type:      seguepb.DataType_DATA_TYPE_FLOAT_VECTOR,
+		Dimension: vectorDimension,
+		Metric:    seguepb.Metric_METRIC_L2,
+	},
 }}
 
 // makeVector identifies the write of a row, which is in chunk sequence.
 func makeVector(key, sequence uint64) []float32 {
-	return []float32{float32(sequence), float32(key % 97), float32(key % 89), float32(key % 83), float32(key % 7), 0, 0, 1}
+	return []float32{
+		float32(sequence),
+		float32(key % 97),
+		float32(key % 89),
+		float32(key % 83),
+		float32(key % 7),
+		0,
+		0,
+		1,
+	}
 }
 
 func (c *testCluster) newCache(directory string) *filecache.Cache {
@@ -53,17 +68,30 @@ func (c *testCluster) newCache(directory string) *filecache.Cache {
 // startRealWorker replaces the simulated tasks. The worker reads the chunks of writeChunk.
 func (c *testCluster) startRealWorker() {
 	env := &node.Env{
-		Registration: c.nodes["data-1"].registration, Logger: slog.New(slog.DiscardHandler), Store: c.store, Catalog: c.catalog,
-		Codecs: allcodecs.NewSet(), Gate: c.keeper, Cache: c.newCache(c.t.TempDir()),
+		Registration: c.nodes["data-1"].registration,
+		Logger:       slog.New(slog.DiscardHandler),
+		Store:        c.store,
+		Catalog:      c.catalog,
+		Codecs:       allcodecs.NewSet(),
+		Gate:         c.keeper,
+		Cache:        c.newCache(c.t.TempDir()),
 		Peers: node.NewPeers(grpc.WithUnaryInterceptor(
 			func(ctx context.Context, _ string, request, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
 				_, err := c.manager.AcquireBudget(ctx, request.(*seguepb.BudgetRequest))
 				return err
-			})),
+			},
+		)),
 	}
 	env.ReplaceLeader("leader")
 	startTime := time.Now()
-	env.Log = wal.NewClient(wal.ClientConfig{Store: c.store, Catalog: c.catalog, Logger: env.Logger, Clock: func() time.Duration { return time.Since(startTime) }})
+	env.Log = wal.NewClient(
+		wal.ClientConfig{
+			Store:   c.store,
+			Catalog: c.catalog,
+			Logger:  env.Logger,
+			Clock:   func() time.Duration { return time.Since(startTime) },
+		},
+	)
 	component, err := worker.New(env, worker.Config{ThreadCount: 1})
 	require.NoError(c.t, err)
 	c.change(func() { c.realWorker = component.(seguepb.WorkerServer) })
@@ -99,7 +127,13 @@ func (c *testCluster) writeChunk(collectionID uint64, keys []uint64, operation r
 	data, err := codec.Encode(vectorSchema, record.Mutation{Operation: operation, Rows: rows})
 	require.NoError(c.t, err)
 	object, _ := chunk.EncodeData(chunk.Identity{Sequence: sequence}, nil, []*seguepb.LogRecord{
-		{CollectionId: collectionID, Range: &seguepb.HashRange{End: schema.HashSpace}, RowCount: uint32(len(keys)), Version: codec.Version(), Data: data},
+		{
+			CollectionId: collectionID,
+			Range:        &seguepb.HashRange{End: schema.HashSpace},
+			RowCount:     uint32(len(keys)),
+			Version:      codec.Version(),
+			Data:         data,
+		},
 	})
 	require.NoError(c.t, objstore.Create(c.t.Context(), c.store, catalog.FormatChunkKey(0, sequence), object, nil))
 	c.write(collectionID, keys, operation == record.Delete)
@@ -113,12 +147,23 @@ func (c *testCluster) loadReplica(replica *shard.Replica, cache *filecache.Cache
 	if replica == nil {
 		var err error
 		replica, err = nodeindex.New(vectorSchema).NewReplica(c.t.Context(), shard.Config{
-			Schema: vectorSchema, Shard: collection.GetShards()[0], Codecs: allcodecs.NewSet(), Files: cache, Codebooks: shard.NewCodebookCache(),
+			Schema:    vectorSchema,
+			Shard:     collection.GetShards()[0],
+			Codecs:    allcodecs.NewSet(),
+			Files:     cache,
+			Codebooks: shard.NewCodebookCache(),
 		})
 		require.NoError(c.t, err)
 		c.t.Cleanup(replica.Close)
 	}
-	require.NoError(c.t, replica.LoadManifest(c.t.Context(), collection, c.mirror.GetManifest(collectionID, collection.GetShards()[0].GetId())))
+	require.NoError(
+		c.t,
+		replica.LoadManifest(
+			c.t.Context(),
+			collection,
+			c.mirror.GetManifest(collectionID, collection.GetShards()[0].GetId()),
+		),
+	)
 	return replica
 }
 
@@ -127,8 +172,13 @@ func searchAllRows(ctx context.Context, replica *shard.Replica) map[uint64][]flo
 	view, _ := replica.AcquireView()
 	defer view.Release()
 	response := executor.Execute(ctx, []*shard.View{view}, &seguepb.ReadRequest{
-		Limit: 2000, OutputFieldIds: []uint32{keyFieldID, vectorFieldID},
-		Search: &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0, 0))},
+		Limit:          2000,
+		OutputFieldIds: []uint32{keyFieldID, vectorFieldID},
+		Search: &seguepb.Search{
+			FieldId: vectorFieldID,
+			Metric:  seguepb.Metric_METRIC_L2,
+			Vectors: column.Cast[byte](makeVector(0, 0)),
+		},
 	})
 	if response.GetErrorMessage() != "" {
 		return nil
@@ -136,7 +186,9 @@ func searchAllRows(ctx context.Context, replica *shard.Replica) map[uint64][]flo
 	vectors := map[uint64][]float32{}
 	for row, key := range column.Cast[uint64](response.GetColumns()[0].GetData()) {
 		// A repeated key gets too long a vector.
-		vectors[key] = append(vectors[key], column.Cast[float32](response.GetColumns()[1].GetData())[row*vectorDimension:][:vectorDimension]...)
+		vectors[key] = append(
+			vectors[key],
+			column.Cast[float32](response.GetColumns()[1].GetData())[row*vectorDimension:][:vectorDimension]...)
 	}
 	return vectors
 }
@@ -206,14 +258,26 @@ func TestSlowSearchAndSnapshotSurviveConversionAndCollectionWithoutAGracePeriod(
 		synctest.Wait()
 		remainingFiles, err := os.ReadDir(cacheDirectory)
 		require.NoError(t, err)
-		require.Len(t, remainingFiles, len(cachedFiles)-len(catalog.ListFiles(searchContents)), "the end of the search frees its files")
+		require.Len(
+			t,
+			remainingFiles,
+			len(cachedFiles)-len(catalog.ListFiles(searchContents)),
+			"the end of the search frees its files",
+		)
 
 		restoredID := c.restoreSnapshot("backup", "restored", snapshotRows)
-		requireVectors(t, snapshotRows, searchAllRows(t.Context(), c.loadReplica(nil, c.newCache(t.TempDir()), restoredID)))
+		requireVectors(
+			t,
+			snapshotRows,
+			searchAllRows(t.Context(), c.loadReplica(nil, c.newCache(t.TempDir()), restoredID)),
+		)
 		_, err = c.manager.DropSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "backup"})
 		require.NoError(t, err)
 		c.waitUntil(time.Minute, "the deletion of the snapshot's files", func() bool {
-			return !slices.ContainsFunc(snapshotFiles, func(file *seguepb.FileReference) bool { return len(c.listKeys(file.GetKey())) > 0 })
+			return !slices.ContainsFunc(
+				snapshotFiles,
+				func(file *seguepb.FileReference) bool { return len(c.listKeys(file.GetKey())) > 0 },
+			)
 		})
 	})
 }

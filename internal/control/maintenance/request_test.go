@@ -23,7 +23,10 @@ func TestACompletedCompactionHasRemovedEarlierDeletes(t *testing.T) {
 			var state *seguepb.CollectionState
 			c.waitUntil(time.Minute, scenario, func() bool {
 				var err error
-				state, err = c.manager.GetCollectionState(t.Context(), &seguepb.CollectionRequest{CollectionId: collectionID})
+				state, err = c.manager.GetCollectionState(
+					t.Context(),
+					&seguepb.CollectionRequest{CollectionId: collectionID},
+				)
 				require.NoError(t, err)
 				return !state.GetCompacting()
 			})

@@ -24,17 +24,37 @@ func BenchmarkStep(b *testing.B) {
 			store := objstore.NewMemory()
 			env := &node.Env{Logger: slog.New(slog.DiscardHandler), Store: store, Catalog: catalog.New(store)}
 			env.Gate = gate.NewKeeper(env.Catalog, 1)
-			env.Gate.Observe(&seguepb.ClusterRecord{Header: &seguepb.RecordHeader{Revision: 1}, Gate: gate.New(1), LogCount: 1, ConvertedGeneration: 1})
+			env.Gate.Observe(
+				&seguepb.ClusterRecord{
+					Header:              &seguepb.RecordHeader{Revision: 1},
+					Gate:                gate.New(1),
+					LogCount:            1,
+					ConvertedGeneration: 1,
+				},
+			)
 			mirror, err := catalog.LoadMirror(b.Context(), env.Catalog, 1)
 			require.NoError(b, err)
 			contents, collections := &seguepb.ShardContents{FlushSequence: 1}, map[string]uint64{}
 			file := catalog.NewFileReference("segment", format.KindSegment, 1, []byte{1})
 			require.NoError(b, objstore.Create(b.Context(), store, file.GetKey(), []byte{1}, nil))
 			for index := range size.segmentCount {
-				contents.Segments = append(contents.Segments, &seguepb.Segment{Id: fmt.Sprint(index), RunId: "r", RowCount: 125_000, Files: []*seguepb.FileReference{file}})
+				contents.Segments = append(
+					contents.Segments,
+					&seguepb.Segment{
+						Id:       fmt.Sprint(index),
+						RunId:    "r",
+						RowCount: 125_000,
+						Files:    []*seguepb.FileReference{file},
+					},
+				)
 			}
 			writeManifest := func(ctx context.Context, collectionID uint64, shardID uint32) {
-				_, err := mirror.UpdateManifest(ctx, collectionID, shardID, func(manifest *seguepb.Manifest) error { manifest.Contents = contents; return nil })
+				_, err := mirror.UpdateManifest(
+					ctx,
+					collectionID,
+					shardID,
+					func(manifest *seguepb.Manifest) error { manifest.Contents = contents; return nil },
+				)
 				require.NoError(b, err)
 			}
 			for index := range uint64(size.collectionCount) {
@@ -48,9 +68,18 @@ func BenchmarkStep(b *testing.B) {
 				})
 				require.NoError(b, err)
 			}
-			_, err = mirror.UpdateDirectory(b.Context(), func(directory *seguepb.Directory) error { directory.Collections = collections; return nil })
+			_, err = mirror.UpdateDirectory(
+				b.Context(),
+				func(directory *seguepb.Directory) error { directory.Collections = collections; return nil },
+			)
 			require.NoError(b, err)
-			manager := newManager(state.New(env, mirror, &testCluster{incompletePins: true}, nil), Config{}, nil, nil, nil)
+			manager := newManager(
+				state.New(env, mirror, &testCluster{incompletePins: true}, nil),
+				Config{},
+				nil,
+				nil,
+				nil,
+			)
 			// Each step starts some of the first audits.
 			for range size.collectionCount/10 + 1 {
 				manager.cluster.RunStep(manager.scheduleLocked)

@@ -34,7 +34,10 @@ func TestDropIsRefusedOnlyWhileASnapshotIsCreatedOrRestored(t *testing.T) {
 			return c.manager.CreateSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "backup", CollectionName: "c"})
 		})
 		requireRefusalDuring(func() (*seguepb.SnapshotList, error) {
-			return c.manager.RestoreSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "backup", CollectionName: "restored"})
+			return c.manager.RestoreSnapshot(
+				t.Context(),
+				&seguepb.SnapshotRequest{Name: "backup", CollectionName: "restored"},
+			)
 		})
 		require.Equal(t, codes.OK, dropSnapshot())
 		require.Equal(t, codes.NotFound, dropSnapshot())

@@ -77,16 +77,27 @@ func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSeco
 	c.stopLeader()
 	c.manager.cluster.Env.Store = modelledFileStore{c.store}
 	for shardID := range uint32(soakShardCount) {
-		_, err := c.mirror.UpdateManifest(t.Context(), c.collectionID, shardID+1, func(manifest *seguepb.Manifest) error {
-			manifest.Contents.Segments = c.buildRun(fmt.Sprint("loaded-", shardID), 1, soakShardRows, 1)
-			return nil
-		})
+		_, err := c.mirror.UpdateManifest(
+			t.Context(),
+			c.collectionID,
+			shardID+1,
+			func(manifest *seguepb.Manifest) error {
+				manifest.Contents.Segments = c.buildRun(fmt.Sprint("loaded-", shardID), 1, soakShardRows, 1)
+				return nil
+			},
+		)
 		require.NoError(t, err)
 	}
 	for _, nodeID := range []string{"data-1", "data-2"} {
 		c.nodes[nodeID].registration.CoreCount = 16
 	}
-	manager := newManager(state.New(c.manager.cluster.Env, c.mirror, c, c), Config{}, c, c.listRegistrations, func(string) (grpc.ClientConnInterface, error) { return c, nil })
+	manager := newManager(
+		state.New(c.manager.cluster.Env, c.mirror, c, c),
+		Config{},
+		c,
+		c.listRegistrations,
+		func(string) (grpc.ClientConnInterface, error) { return c, nil },
+	)
 	c.manager = manager
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -100,17 +111,40 @@ func newSoakCluster(t *testing.T, seed uint64, replicaCount int, storeMiBPerSeco
 	return c
 }
 
-func (c *soakCluster) newFile(key string, kind format.Kind, generation uint32, sizeBytes uint64) *seguepb.FileReference {
-	return &seguepb.FileReference{Key: catalog.FormatDataKey(c.collectionID, key, "data"), Kind: uint32(kind), Version: format.GetVersion(generation, kind), SizeBytes: sizeBytes}
+func (c *soakCluster) newFile(
+	key string,
+	kind format.Kind,
+	generation uint32,
+	sizeBytes uint64,
+) *seguepb.FileReference {
+	return &seguepb.FileReference{
+		Key:       catalog.FormatDataKey(c.collectionID, key, "data"),
+		Kind:      uint32(kind),
+		Version:   format.GetVersion(generation, kind),
+		SizeBytes: sizeBytes,
+	}
 }
 
-func (c *soakCluster) buildRun(runID string, generation uint32, rowCount, appliedSequence uint64) (segments []*seguepb.Segment) {
+func (c *soakCluster) buildRun(
+	runID string,
+	generation uint32,
+	rowCount, appliedSequence uint64,
+) (segments []*seguepb.Segment) {
 	segmentCount := max((rowCount*soakRowBytes[generation]+32*mebibyte)/(64*mebibyte), 1)
 	for index := range segmentCount {
-		segmentID, segmentRows := fmt.Sprint(runID, "-", index), (index+1)*rowCount/segmentCount-index*rowCount/segmentCount
+		segmentID, segmentRows := fmt.Sprint(
+			runID,
+			"-",
+			index,
+		), (index+1)*rowCount/segmentCount-index*rowCount/segmentCount
 		segments = append(segments, &seguepb.Segment{
-			Id: segmentID, RunId: runID, RowCount: segmentRows, DeletesAppliedSequence: appliedSequence,
-			Files: []*seguepb.FileReference{c.newFile(segmentID, format.KindSegment, generation, segmentRows*soakRowBytes[generation])},
+			Id:                     segmentID,
+			RunId:                  runID,
+			RowCount:               segmentRows,
+			DeletesAppliedSequence: appliedSequence,
+			Files: []*seguepb.FileReference{
+				c.newFile(segmentID, format.KindSegment, generation, segmentRows*soakRowBytes[generation]),
+			},
 		})
 	}
 	return segments
@@ -128,7 +162,10 @@ func (c *soakCluster) SetOverloadedCollections(collectionIDs map[uint64]bool) {
 }
 
 func (c *soakCluster) ListReplicas(uint64, uint32) []state.Replica {
-	return slices.Repeat([]state.Replica{{NodeID: "query", Report: &seguepb.ReplicaReport{PinnedRevision: math.MaxUint64}}}, c.replicaCount)
+	return slices.Repeat(
+		[]state.Replica{{NodeID: "query", Report: &seguepb.ReplicaReport{PinnedRevision: math.MaxUint64}}},
+		c.replicaCount,
+	)
 }
 
 func (c *soakCluster) ReadIndex(context.Context, uint32) (uint64, error) {
@@ -148,7 +185,10 @@ func (c *soakCluster) advanceModel() *seguepb.NodeReport {
 		c.endSequence++
 		for range 20 {
 			// A PUT waits for one quantum of every transfer.
-			log.PutLatenciesUs = append(log.PutLatenciesUs, uint32(15_000*math.Exp(0.894*c.random.NormFloat64()))+3900*uint32(c.transferCount))
+			log.PutLatenciesUs = append(
+				log.PutLatenciesUs,
+				uint32(15_000*math.Exp(0.894*c.random.NormFloat64()))+3900*uint32(c.transferCount),
+			)
 		}
 	}
 	log.EndSequence = c.endSequence
@@ -157,9 +197,19 @@ func (c *soakCluster) advanceModel() *seguepb.NodeReport {
 		contents := c.mirror.GetManifest(c.collectionID, shardID+1).GetContents()
 		rowCount := uint64(float64(c.endSequence-contents.GetFlushSequence()) * soakChunkSeconds * soakVectorRate)
 		log.Shards = append(log.Shards, &seguepb.ShardLogState{
-			CollectionId: c.collectionID, ShardId: shardID + 1, FlushSequence: contents.GetFlushSequence(), UnflushedRows: rowCount, UnflushedBytes: rowCount * 560,
+			CollectionId:   c.collectionID,
+			ShardId:        shardID + 1,
+			FlushSequence:  contents.GetFlushSequence(),
+			UnflushedRows:  rowCount,
+			UnflushedBytes: rowCount * 560,
 		})
-		replica := &seguepb.ReplicaReport{CollectionId: c.collectionID, ShardId: shardID + 1, Serving: true, LiveRowCount: soakShardRows, DeadRowCounts: map[string]uint64{}}
+		replica := &seguepb.ReplicaReport{
+			CollectionId:  c.collectionID,
+			ShardId:       shardID + 1,
+			Serving:       true,
+			LiveRowCount:  soakShardRows,
+			DeadRowCounts: map[string]uint64{},
+		}
 		for _, segment := range contents.GetSegments() {
 			replica.DeadRowCounts[segment.GetId()] = countDeadRows(segment, c.endSequence)
 		}
@@ -175,7 +225,10 @@ func (c *soakCluster) advanceModel() *seguepb.NodeReport {
 		slowdown *= 3
 	}
 	for range 250 {
-		report.SearchLatenciesUs = append(report.SearchLatenciesUs, uint32(2000*slowdown*math.Exp(0.4*c.random.NormFloat64())))
+		report.SearchLatenciesUs = append(
+			report.SearchLatenciesUs,
+			uint32(2000*slowdown*math.Exp(0.4*c.random.NormFloat64())),
+		)
 	}
 	return report
 }
@@ -194,7 +247,11 @@ func (c *soakCluster) measureShards() (spaceRatio float64, runCount int) {
 }
 
 // transferFiles passes the files through the store in concurrent parts. request is nil for exempt traffic.
-func (c *soakCluster) transferFiles(ctx context.Context, files []*seguepb.FileReference, request *seguepb.BudgetRequest) error {
+func (c *soakCluster) transferFiles(
+	ctx context.Context,
+	files []*seguepb.FileReference,
+	request *seguepb.BudgetRequest,
+) error {
 	var group errgroup.Group
 	group.SetLimit(4)
 	for _, file := range files {
@@ -202,7 +259,10 @@ func (c *soakCluster) transferFiles(ctx context.Context, files []*seguepb.FileRe
 			group.Go(func() error {
 				byteCount := min(soakPartBytes, file.GetSizeBytes()-offset)
 				if request != nil {
-					if _, err := c.manager.AcquireBudget(ctx, &seguepb.BudgetRequest{Bytes: byteCount, Conversion: request.GetConversion()}); err != nil {
+					if _, err := c.manager.AcquireBudget(
+						ctx,
+						&seguepb.BudgetRequest{Bytes: byteCount, Conversion: request.GetConversion()},
+					); err != nil {
 						return err
 					}
 				}
@@ -216,7 +276,9 @@ func (c *soakCluster) transferFiles(ctx context.Context, files []*seguepb.FileRe
 func (c *soakCluster) transferBytes(ctx context.Context, byteCount float64) error {
 	c.soakMutex.Lock()
 	delay := max(time.Until(c.linkIdleTime), 0) + time.Duration(byteCount/c.storeRate*float64(time.Second))
-	c.linkIdleTime, c.transferCount, c.transferredBytes = time.Now().Add(delay), c.transferCount+1, c.transferredBytes+byteCount
+	c.linkIdleTime, c.transferCount, c.transferredBytes = time.Now().
+		Add(delay),
+		c.transferCount+1, c.transferredBytes+byteCount
 	c.soakMutex.Unlock()
 	err := syncutil.SleepOrError(ctx, delay)
 	c.soakMutex.Lock()
@@ -235,10 +297,14 @@ func (c *soakCluster) Invoke(ctx context.Context, _ string, request, response an
 	result, inputs, generation := response.(*seguepb.TaskResult), task.GetInputs(), task.GetWriteGeneration()
 	addTombstones := func(tombstoneCount, endSequence uint64) {
 		file := c.newFile(task.GetAttemptId(), format.KindTombstone, generation, 16*tombstoneCount)
-		result.TombstoneFiles = []*seguepb.TombstoneFile{{File: file, EndSequence: endSequence, TombstoneCount: tombstoneCount}}
+		result.TombstoneFiles = []*seguepb.TombstoneFile{
+			{File: file, EndSequence: endSequence, TombstoneCount: tombstoneCount},
+		}
 	}
 	listOutputs := func() []*seguepb.FileReference {
-		return catalog.ListFiles(&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()})
+		return catalog.ListFiles(
+			&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()},
+		)
 	}
 	if endSequence := task.GetFlush().GetEndSequence(); endSequence > 0 {
 		seconds := float64(endSequence-inputs.GetFlushSequence()) * soakChunkSeconds
@@ -249,7 +315,10 @@ func (c *soakCluster) Invoke(ctx context.Context, _ string, request, response an
 	}
 	var rowCount, deadRowCount, tombstoneCount, endSequence uint64
 	for _, segment := range inputs.GetSegments() {
-		rowCount, deadRowCount = rowCount+segment.GetRowCount(), deadRowCount+countDeadRows(segment, inputs.GetFlushSequence())
+		rowCount, deadRowCount = rowCount+segment.GetRowCount(), deadRowCount+countDeadRows(
+			segment,
+			inputs.GetFlushSequence(),
+		)
 	}
 	for _, file := range inputs.GetTombstoneFiles() {
 		tombstoneCount, endSequence = tombstoneCount+file.GetTombstoneCount(), max(endSequence, file.GetEndSequence())
@@ -262,7 +331,11 @@ func (c *soakCluster) Invoke(ctx context.Context, _ string, request, response an
 	} else {
 		addTombstones(min(tombstoneCount, deadRowCount), endSequence)
 	}
-	return c.transferFiles(ctx, append(catalog.ListFiles(inputs), listOutputs()...), &seguepb.BudgetRequest{Conversion: task.GetConversion()})
+	return c.transferFiles(
+		ctx,
+		append(catalog.ListFiles(inputs), listOutputs()...),
+		&seguepb.BudgetRequest{Conversion: task.GetConversion()},
+	)
 }
 
 // alertPressure is the threshold of SegueCompactionBehind in deploy/prometheus/alerts.yml.
@@ -284,13 +357,23 @@ func (c *soakCluster) measurePeriod(duration time.Duration) soakResult {
 	for range duration / time.Second {
 		time.Sleep(time.Second)
 		spaceRatio, runCount := c.measureShards()
-		result.minSpaceRatio, result.maxSpaceRatio = min(result.minSpaceRatio, spaceRatio), max(result.maxSpaceRatio, spaceRatio)
+		result.minSpaceRatio, result.maxSpaceRatio = min(
+			result.minSpaceRatio,
+			spaceRatio,
+		), max(
+			result.maxSpaceRatio,
+			spaceRatio,
+		)
 		result.maxRunCount = max(result.maxRunCount, runCount)
 		result.maxPressure = max(result.maxPressure, c.manager.GetStorageStatus().GetCompactionPressure())
 	}
 	c.soakMutex.Lock()
 	defer c.soakMutex.Unlock()
-	result.storeMiBPerSecond, result.refusedFraction = c.transferredBytes/mebibyte/duration.Seconds(), float64(c.refusedStepCount)/float64(c.stepCount)
+	result.storeMiBPerSecond, result.refusedFraction = c.transferredBytes/mebibyte/duration.Seconds(), float64(
+		c.refusedStepCount,
+	)/float64(
+		c.stepCount,
+	)
 	c.t.Logf("%+v in %v", result, time.Since(start))
 	return result
 }

@@ -58,12 +58,23 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 	if err != nil {
 		return err
 	}
-	sealed, children := m.cluster.Mirror.GetManifest(collection.ID, parent.GetId()), compaction.PlanChildren(record, parent)
+	sealed, children := m.cluster.Mirror.GetManifest(
+		collection.ID,
+		parent.GetId(),
+	), compaction.PlanChildren(
+		record,
+		parent,
+	)
 	for _, child := range children {
-		_, err := m.cluster.Mirror.UpdateManifest(ctx, collection.ID, child.GetId(), func(manifest *seguepb.Manifest) error {
-			compaction.FillChildManifest(manifest, sealed)
-			return nil
-		})
+		_, err := m.cluster.Mirror.UpdateManifest(
+			ctx,
+			collection.ID,
+			child.GetId(),
+			func(manifest *seguepb.Manifest) error {
+				compaction.FillChildManifest(manifest, sealed)
+				return nil
+			},
+		)
 		if err != nil {
 			return err
 		}
@@ -75,7 +86,17 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 		return nil
 	})
 	if err == nil {
-		m.cluster.Logger.Info("shard split", "collection", collection.ID, "parent", parent.GetId(), "left", children[0].GetId(), "right", children[1].GetId())
+		m.cluster.Logger.Info(
+			"shard split",
+			"collection",
+			collection.ID,
+			"parent",
+			parent.GetId(),
+			"left",
+			children[0].GetId(),
+			"right",
+			children[1].GetId(),
+		)
 	}
 	return err
 }

@@ -17,7 +17,10 @@ import (
 const maxBlockerCount = 32
 
 // FlushCollection returns when every write acknowledged before the call is in a segment.
-func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
+func (m *Manager) FlushCollection(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionState, error) {
 	if err := m.cluster.WaitForFlush(ctx, request.GetCollectionId()); err != nil {
 		return nil, state.ConvertError(err)
 	}
@@ -25,7 +28,10 @@ func (m *Manager) FlushCollection(ctx context.Context, request *seguepb.Collecti
 }
 
 // GetCollectionState returns a collection's segments and its pending work.
-func (m *Manager) GetCollectionState(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
+func (m *Manager) GetCollectionState(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionState, error) {
 	result := &seguepb.CollectionState{}
 	err := m.cluster.WaitForCollection(ctx, request.GetCollectionId(), func(*state.Collection) bool {
 		collection := m.collections[request.GetCollectionId()]
@@ -73,7 +79,9 @@ func (m *Manager) GetStorageStatus() *seguepb.StorageStatus {
 	m.runner.Budget.FillStatus(storage)
 	m.cluster.Mutex.Lock()
 	defer m.cluster.Mutex.Unlock()
-	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(m.conversion.byteRate.perSecond)
+	storage.ConversionRemainingBytes, storage.ConversionBytesPerSecond = m.conversion.remainingBytes, uint64(
+		m.conversion.byteRate.perSecond,
+	)
 	for _, collection := range m.collections {
 		storage.RunningTaskCount += uint32(len(m.runner.ListAttemptsLocked(collection.ID)))
 		storage.PendingIndexRowCount += collection.countPendingIndexRows(m.cluster.Host)
@@ -102,11 +110,15 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 	if m.runner.Pool.ReaderError != nil {
 		blockers = append(blockers, m.runner.Pool.ReaderError.Error())
 	}
-	if m.cluster.Record.GetConversionPaused() && (m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster.Record)) {
+	if m.cluster.Record.GetConversionPaused() &&
+		(m.conversion.remainingBytes > 0 || !gate.IsConverted(m.cluster.Record)) {
 		blockers = append(blockers, state.PausedConversionBlocker)
 	}
 	if nodeID := m.findOldProxyLocked(); nodeID != "" && !gate.IsConverted(m.cluster.Record) {
-		blockers = append(blockers, fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation))
+		blockers = append(
+			blockers,
+			fmt.Sprintf("proxy %s has not reported write generation %d", nodeID, m.conversion.generation),
+		)
 	}
 	blockers = slices.AppendSeq(blockers, maps.Values(m.headroom.blockers))
 	for nodeID, member := range m.runner.Pool.Nodes {
@@ -127,7 +139,10 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 		if planned := collection.training.planned; planned != nil && !collection.training.running {
 			demand := planned.EstimateWorkerDemand(collection.Record)
 			if cause := findMemoryShortage(&m.runner.Pool, node.CapabilityIndex, demand); cause != nil {
-				blockers = append(blockers, fmt.Sprintf("the training of collection %s waits, because %v", collection.Name, cause))
+				blockers = append(
+					blockers,
+					fmt.Sprintf("the training of collection %s waits, because %v", collection.Name, cause),
+				)
 			}
 		}
 		blockers = collection.splitBackoff.AppendBlocker(blockers, "the split of collection %s", collection.Name)
@@ -138,23 +153,48 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 				required[getCapability(shard.planned[0])] = true
 			}
 			if shard.isOverloaded() {
-				blockers = append(blockers, fmt.Sprintf("writes are refused until the compaction of shard %d of collection %s catches up", shardID, collection.Name))
+				blockers = append(
+					blockers,
+					fmt.Sprintf(
+						"writes are refused until the compaction of shard %d of collection %s catches up",
+						shardID,
+						collection.Name,
+					),
+				)
 			}
 			if cause := shard.shortage.cause; cause != nil {
 				subject := fmt.Sprintf("the compaction of shard %d of collection %s", shardID, collection.Name)
 				blockers = append(blockers, fmt.Sprintf("%s waits, because %v", subject, cause))
 			}
 			if shard.flush.backoff.FailureCount > 0 {
-				blockers = shard.flush.backoff.AppendBlocker(blockers, "the flush of shard %d of collection %s", shardID, collection.Name)
+				blockers = shard.flush.backoff.AppendBlocker(
+					blockers,
+					"the flush of shard %d of collection %s",
+					shardID,
+					collection.Name,
+				)
 			}
 			for inputID, failure := range shard.failures {
-				blockers = failure.AppendBlocker(blockers, "the compaction of %s in shard %d of collection %s", inputID, shardID, collection.Name)
+				blockers = failure.AppendBlocker(
+					blockers,
+					"the compaction of %s in shard %d of collection %s",
+					inputID,
+					shardID,
+					collection.Name,
+				)
 			}
 		}
 	}
 	for capability, isRequired := range required {
 		if isRequired && !m.runner.Pool.HasWorker(capability) {
-			blockers = append(blockers, fmt.Sprintf("no available node has the capability %s for generation %d", capability, m.runner.Pool.Generation))
+			blockers = append(
+				blockers,
+				fmt.Sprintf(
+					"no available node has the capability %s for generation %d",
+					capability,
+					m.runner.Pool.Generation,
+				),
+			)
 		}
 	}
 	slices.Sort(blockers)

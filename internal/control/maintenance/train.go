@@ -69,7 +69,8 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 	training := &collection.training
 	flushedRowCount, totalRowCount := collection.countRows()
 	training.sampleGrowth(totalRowCount, now)
-	training.needsFlush = flushedRowCount < m.config.MinTrainingRows && totalRowCount >= m.config.MinTrainingRows && compaction.LacksCodebook(collection.Record)
+	training.needsFlush = flushedRowCount < m.config.MinTrainingRows && totalRowCount >= m.config.MinTrainingRows &&
+		compaction.LacksCodebook(collection.Record)
 	if training.isStale && !now.Before(training.planTime) {
 		training.planTime = now.Add(time.Duration(len(collection.shards)) * trainingPlanIntervalPerShard)
 		input := compaction.TrainingInput{
@@ -87,7 +88,8 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 			training.planned = compaction.PlanTraining(input)
 		}
 	}
-	if training.planned == nil || !collection.IsIntact || training.isStale || training.running || training.backoff.IsWaiting(now) {
+	if training.planned == nil || !collection.IsIntact || training.isStale || training.running ||
+		training.backoff.IsWaiting(now) {
 		return
 	}
 	inputs := &seguepb.ShardContents{Segments: training.planned.Segments}
@@ -98,24 +100,43 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 	}
 }
 
-func (m *Manager) startTrainingLocked(collection *collectionState, worker *seguepb.NodeRegistration, inputs *seguepb.ShardContents) {
+func (m *Manager) startTrainingLocked(
+	collection *collectionState,
+	worker *seguepb.NodeRegistration,
+	inputs *seguepb.ShardContents,
+) {
 	training := &collection.training
 	planned, wasLoading := training.planned, training.loading
 	training.running = true
 	// The ID is random, because the record forgets retired codebooks.
-	train := &seguepb.TrainTask{FieldId: planned.FieldID, CodebookId: rand.Uint64N(1<<63) + 1, CollectionRowCount: planned.RowCount}
+	train := &seguepb.TrainTask{
+		FieldId:            planned.FieldID,
+		CodebookId:         rand.Uint64N(1<<63) + 1,
+		CollectionRowCount: planned.RowCount,
+	}
 	task := &seguepb.Task{Inputs: inputs, Operation: &seguepb.Task_Train{Train: train}}
 	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: collection.Collection}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		codebook := result.GetCodebook()
-		if codebook.GetId() != train.GetCodebookId() || codebook.GetFieldId() != train.GetFieldId() || codebook.GetFile() == nil {
-			return fmt.Errorf("%w: codebook %d of field %d, expected codebook %d of field %d with a file",
-				compaction.ErrInvalidResult, codebook.GetId(), codebook.GetFieldId(), train.GetCodebookId(), train.GetFieldId())
+		if codebook.GetId() != train.GetCodebookId() || codebook.GetFieldId() != train.GetFieldId() ||
+			codebook.GetFile() == nil {
+			return fmt.Errorf(
+				"%w: codebook %d of field %d, expected codebook %d of field %d with a file",
+				compaction.ErrInvalidResult,
+				codebook.GetId(),
+				codebook.GetFieldId(),
+				train.GetCodebookId(),
+				train.GetFieldId(),
+			)
 		}
 		codebook.TrainedRowCount, codebook.FlushedRowCount = planned.RowCount, planned.FlushedRowCount
 		ctx, cancel := context.WithTimeout(ctx, state.RecordTimeout)
 		defer cancel()
-		_, err := m.cluster.Mirror.UpdateCollection(ctx, collection.ID, func(record *seguepb.CollectionRecord) error { return compaction.CommitCodebook(record, codebook) })
+		_, err := m.cluster.Mirror.UpdateCollection(
+			ctx,
+			collection.ID,
+			func(record *seguepb.CollectionRecord) error { return compaction.CommitCodebook(record, codebook) },
+		)
 		return err
 	}, func(err error) {
 		training.running, training.isStale = false, true
@@ -123,7 +144,17 @@ func (m *Manager) startTrainingLocked(collection *collectionState, worker *segue
 		training.backoff.RecordUnlessTransient(err)
 		if err == nil {
 			training.provisional, training.trainingTime = wasLoading || training.loading, time.Now()
-			m.cluster.Logger.Info("codebook trained", "collection", collection.ID, "field", planned.FieldID, "reason", planned.Reason, "row_count", planned.RowCount)
+			m.cluster.Logger.Info(
+				"codebook trained",
+				"collection",
+				collection.ID,
+				"field",
+				planned.FieldID,
+				"reason",
+				planned.Reason,
+				"row_count",
+				planned.RowCount,
+			)
 		}
 	})
 }

@@ -68,7 +68,11 @@ func (n testConnection) Invoke(ctx context.Context, _ string, request, response 
 	return nil
 }
 
-func (c *testCluster) readLog(collectionID uint64, shard *seguepb.Shard, fromSequence, endSequence uint64) (rows []testRow, tombstones map[uint64]uint64) {
+func (c *testCluster) readLog(
+	collectionID uint64,
+	shard *seguepb.Shard,
+	fromSequence, endSequence uint64,
+) (rows []testRow, tombstones map[uint64]uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	tombstones = map[uint64]uint64{}
@@ -85,7 +89,10 @@ func (c *testCluster) readLog(collectionID uint64, shard *seguepb.Shard, fromSeq
 	return rows, tombstones
 }
 
-func (c *testCluster) readContents(ctx context.Context, contents *seguepb.ShardContents) (rows []testRow, tombstones map[uint64]uint64, err error) {
+func (c *testCluster) readContents(
+	ctx context.Context,
+	contents *seguepb.ShardContents,
+) (rows []testRow, tombstones map[uint64]uint64, err error) {
 	tombstones = map[uint64]uint64{}
 	for _, file := range catalog.ListFiles(contents) {
 		data, _, err := c.store.Get(ctx, file.GetKey())
@@ -120,7 +127,11 @@ type taskWriter struct {
 func (w *taskWriter) writeFile(kind format.Kind, data []byte) *seguepb.FileReference {
 	w.fileCount++
 	version := format.GetVersion(w.task.GetWriteGeneration(), kind)
-	key := catalog.FormatDataKey(w.task.GetCollection().GetId(), w.task.GetAttemptId(), fmt.Sprintf("%d.%s.v%d", w.fileCount, kind, version))
+	key := catalog.FormatDataKey(
+		w.task.GetCollection().GetId(),
+		w.task.GetAttemptId(),
+		fmt.Sprintf("%d.%s.v%d", w.fileCount, kind, version),
+	)
 	if _, err := w.store.Put(context.Background(), key, data, objstore.PutOptions{}); err != nil {
 		w.err = err
 	}
@@ -132,11 +143,20 @@ func (w *taskWriter) writeRun(rows []testRow, tombstones map[uint64]uint64, appl
 	w.result.InputRowCount, w.result.DroppedRowCount = uint64(len(rows)), uint64(len(rows)-len(live))
 	for part := range slices.Chunk(live, int(w.task.GetTargetSegmentBytes()/testRowBytes)) {
 		segment := &seguepb.Segment{
-			Id: fmt.Sprintf("%s-%d", w.task.GetAttemptId(), w.fileCount), RowCount: uint64(len(part)), Range: w.task.GetShard().GetRange(),
-			DeletesAppliedSequence: appliedSequence, Files: []*seguepb.FileReference{w.writeFile(format.KindSegment, encodeRows(part))},
+			Id: fmt.Sprintf(
+				"%s-%d",
+				w.task.GetAttemptId(),
+				w.fileCount,
+			),
+			RowCount:               uint64(len(part)),
+			Range:                  w.task.GetShard().GetRange(),
+			DeletesAppliedSequence: appliedSequence,
+			Files:                  []*seguepb.FileReference{w.writeFile(format.KindSegment, encodeRows(part))},
 		}
 		if codebook := schema.FindActiveCodebook(w.task.GetCollection(), vectorFieldID); codebook != nil {
-			segment.Indexes = []*seguepb.IndexReference{{FieldId: vectorFieldID, CodebookId: codebook.GetId(), File: w.writeFile(format.KindIndex, []byte{1})}}
+			segment.Indexes = []*seguepb.IndexReference{
+				{FieldId: vectorFieldID, CodebookId: codebook.GetId(), File: w.writeFile(format.KindIndex, []byte{1})},
+			}
 		}
 		w.result.Segments = append(w.result.Segments, segment)
 	}
@@ -148,7 +168,13 @@ func (w *taskWriter) writeTombstones(tombstones map[uint64]uint64, endSequence u
 		rows = append(rows, testRow{key, position})
 	}
 	if len(rows) > 0 {
-		w.result.TombstoneFiles = []*seguepb.TombstoneFile{{File: w.writeFile(format.KindTombstone, encodeRows(rows)), EndSequence: endSequence, TombstoneCount: uint64(len(rows))}}
+		w.result.TombstoneFiles = []*seguepb.TombstoneFile{
+			{
+				File:           w.writeFile(format.KindTombstone, encodeRows(rows)),
+				EndSequence:    endSequence,
+				TombstoneCount: uint64(len(rows)),
+			},
+		}
 	}
 }
 
@@ -160,7 +186,12 @@ func (c *testCluster) runTask(ctx context.Context, task *seguepb.Task, result *s
 	}
 	switch {
 	case task.GetFlush() != nil:
-		rows, tombstones = c.readLog(task.GetCollection().GetId(), task.GetShard(), task.GetInputs().GetFlushSequence(), task.GetFlush().GetEndSequence())
+		rows, tombstones = c.readLog(
+			task.GetCollection().GetId(),
+			task.GetShard(),
+			task.GetInputs().GetFlushSequence(),
+			task.GetFlush().GetEndSequence(),
+		)
 		writer.writeRun(rows, tombstones, task.GetFlush().GetEndSequence())
 		writer.writeTombstones(tombstones, task.GetFlush().GetEndSequence())
 	case task.GetRewrite() != nil:
@@ -173,8 +204,12 @@ func (c *testCluster) runTask(ctx context.Context, task *seguepb.Task, result *s
 		writer.writeTombstones(tombstones, endSequence)
 	case task.GetTrain() != nil:
 		result.Codebook = &seguepb.CodebookReference{
-			Id: task.GetTrain().GetCodebookId(), FieldId: vectorFieldID, ListCount: 16, File: writer.writeFile(format.KindCodebook, []byte{1}),
-			Metric: schema.FindField(task.GetCollection().GetSchema(), vectorFieldID).GetMetric(),
+			Id: task.GetTrain().
+				GetCodebookId(),
+			FieldId:   vectorFieldID,
+			ListCount: 16,
+			File:      writer.writeFile(format.KindCodebook, []byte{1}),
+			Metric:    schema.FindField(task.GetCollection().GetSchema(), vectorFieldID).GetMetric(),
 		}
 	default:
 		for _, file := range task.GetCopy().GetFiles() {

@@ -84,7 +84,13 @@ type capacityPlanner struct {
 }
 
 func newCapacityPlanner(nodes []Node, shards []Shard, replicas Replicas) *capacityPlanner {
-	p := &capacityPlanner{current: newLoadModel(), settled: newLoadModel(), replicas: replicas, copies: map[ShardKey]string{}, copyCounts: map[*Node]int{}}
+	p := &capacityPlanner{
+		current:    newLoadModel(),
+		settled:    newLoadModel(),
+		replicas:   replicas,
+		copies:     map[ShardKey]string{},
+		copyCounts: map[*Node]int{},
+	}
 	nodesByID := map[string]*Node{}
 	for index := range nodes {
 		if node := &nodes[index]; node.HasCapability(CapabilityQuery) && node.CoreCount > 0 {
@@ -139,8 +145,12 @@ func (p *capacityPlanner) findBlocker(node *Node) string {
 	for _, holder := range p.nodes {
 		// When the copies of other restarts are dropped, their nodes can take this one's.
 		awaitsCopyTarget := p.hasCopies && p.isSettling && settled[holder] > maxUtilization+minUtilizationDecrease
-		if current[holder] > maxUtilization && (current[holder] > settled[holder]+minUtilizationDecrease || awaitsCopyTarget) {
-			return fmt.Sprintf("%s would be overloaded by its searches until other replicas have restarted or loaded", holder.ID)
+		if current[holder] > maxUtilization &&
+			(current[holder] > settled[holder]+minUtilizationDecrease || awaitsCopyTarget) {
+			return fmt.Sprintf(
+				"%s would be overloaded by its searches until other replicas have restarted or loaded",
+				holder.ID,
+			)
 		}
 	}
 	return ""
@@ -162,7 +172,10 @@ func (p *capacityPlanner) findSaturatedNode(stopped *Node) *Node {
 func (p *capacityPlanner) addCopies(node *Node) {
 	targets, utilizations := map[*shardDemand]*Node{}, p.settled.predictUtilizations(node)
 	for _, shard := range p.settled.shards[node] {
-		if !slices.ContainsFunc(p.settled.holders[shard], func(holder *Node) bool { return utilizations[holder] > maxUtilization }) {
+		if !slices.ContainsFunc(
+			p.settled.holders[shard],
+			func(holder *Node) bool { return utilizations[holder] > maxUtilization },
+		) {
 			continue
 		}
 		if target := p.findCopyTarget(shard); target != nil {
@@ -171,7 +184,10 @@ func (p *capacityPlanner) addCopies(node *Node) {
 			targets[shard], utilizations = target, p.settled.predictUtilizations(node)
 		}
 	}
-	endsOverload := !slices.ContainsFunc(p.nodes, func(holder *Node) bool { return utilizations[holder] > maxUtilization+minUtilizationDecrease })
+	endsOverload := !slices.ContainsFunc(
+		p.nodes,
+		func(holder *Node) bool { return utilizations[holder] > maxUtilization+minUtilizationDecrease },
+	)
 	for _, shard := range p.settled.shards[node] {
 		if target := targets[shard]; target != nil && endsOverload {
 			p.copies[shard.Key], p.hasCopies, p.isSettling = target.ID, true, true
@@ -191,8 +207,10 @@ func (p *capacityPlanner) findCopyTarget(shard *shardDemand) (target *Node) {
 	lowest, share := maxUtilization, shard.cores/float64(len(p.settled.holders[shard]))
 	for _, node := range p.nodes {
 		utilization := (max(p.settled.usedCores[node], p.current.usedCores[node]) + share) / node.CoreCount
-		if utilization < lowest && node.IsAvailable() && p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) &&
-			node.Reads.Covers(&shard.Versions) && !slices.Contains(p.replicas[shard.Key], node.ID) {
+		if utilization < lowest && node.IsAvailable() &&
+			p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) &&
+			node.Reads.Covers(&shard.Versions) &&
+			!slices.Contains(p.replicas[shard.Key], node.ID) {
 			target, lowest = node, utilization
 		}
 	}

@@ -30,7 +30,9 @@ func TestPermitWaitsForCapacityOnlyWhileThatHelps(t *testing.T) {
 			nodes, shard := parseNodes(CapabilityQuery, test.nodes...), Shard{Key: firstKey, ReplicaCount: 2}
 			shard.Versions.AddGeneration(2)
 			for index := range nodes {
-				nodes[index].Host, nodes[index].CoreCount, nodes[index].UsedCores = test.host, 10, 10*test.utilization*float64(len(nodes[index].Serving))
+				nodes[index].Host, nodes[index].CoreCount, nodes[index].UsedCores = test.host, 10, 10*test.utilization*float64(
+					len(nodes[index].Serving),
+				)
 			}
 			plan := PlanDrains(nodes, []Shard{shard}, Replicas{firstKey: splitIDs(test.holders)}, nil)
 			require.Equal(t, splitIDs(test.granted), append([]string{}, plan.Granted...))
@@ -52,7 +54,11 @@ func (m *model) spreadSearches(meanUtilization float64) (peak float64) {
 			if !node.Serving[shard.Key] {
 				delete(node.Serving, shard.Key)
 			} else if node.IsAvailable() {
-				node.UsedCores += meanUtilization * float64(len(m.nodes)) / float64(len(m.shards)*m.countServing(shard.Key))
+				node.UsedCores += meanUtilization * float64(
+					len(m.nodes),
+				) / float64(
+					len(m.shards)*m.countServing(shard.Key),
+				)
 			}
 		}
 		peak = max(peak, node.UsedCores)

@@ -49,7 +49,10 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 		}
 	}
 	for rebalance {
-		source := slices.MaxFunc(candidates, func(left, right *Node) int { return logCounts[left.ID] - logCounts[right.ID] })
+		source := slices.MaxFunc(
+			candidates,
+			func(left, right *Node) int { return logCounts[left.ID] - logCounts[right.ID] },
+		)
 		target := findTarget()
 		if !target.Ready || !target.canReplaceOthers() || logCounts[source.ID] <= logCounts[target.ID]+1 {
 			break

@@ -95,7 +95,12 @@ func TestPlanReplicas(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			shard := Shard{Key: firstKey, ReplicaCount: test.replicaCount}
 			shard.Versions.Add(format.KindSegment, 2)
-			next := PlanReplicas(parseNodes(CapabilityQuery, test.nodes...), []Shard{shard}, Replicas{firstKey: splitIDs(test.current)}, true)
+			next := PlanReplicas(
+				parseNodes(CapabilityQuery, test.nodes...),
+				[]Shard{shard},
+				Replicas{firstKey: splitIDs(test.current)},
+				true,
+			)
 			require.Equal(t, splitIDs(test.expected), next[firstKey])
 		})
 	}
@@ -103,8 +108,17 @@ func TestPlanReplicas(t *testing.T) {
 
 func TestChildrenOfASplitStartOnTheNodesOfTheirParent(t *testing.T) {
 	left, right := ShardKey{1, 1}, ShardKey{1, 2}
-	shards := []Shard{{Key: firstKey, ReplicaCount: 2, Superseded: true}, {Key: left, ReplicaCount: 2, Parent: &firstKey}, {Key: right, ReplicaCount: 2, Parent: &firstKey}}
-	next := PlanReplicas(parseNodes(CapabilityQuery, "A", "B", "Cs", "Ds"), shards, Replicas{firstKey: splitIDs("CD")}, true)
+	shards := []Shard{
+		{Key: firstKey, ReplicaCount: 2, Superseded: true},
+		{Key: left, ReplicaCount: 2, Parent: &firstKey},
+		{Key: right, ReplicaCount: 2, Parent: &firstKey},
+	}
+	next := PlanReplicas(
+		parseNodes(CapabilityQuery, "A", "B", "Cs", "Ds"),
+		shards,
+		Replicas{firstKey: splitIDs("CD")},
+		true,
+	)
 	require.Equal(t, Replicas{firstKey: splitIDs("CD"), left: splitIDs("CD"), right: splitIDs("CD")}, next)
 }
 
@@ -160,7 +174,12 @@ func TestPlanDrains(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			holders := splitIDs(test.holders)
-			plan := PlanDrains(parseNodes(test.capability, test.nodes...), []Shard{{Key: firstKey, ReplicaCount: len(holders)}}, Replicas{firstKey: holders}, holders)
+			plan := PlanDrains(
+				parseNodes(test.capability, test.nodes...),
+				[]Shard{{Key: firstKey, ReplicaCount: len(holders)}},
+				Replicas{firstKey: holders},
+				holders,
+			)
 			require.Equal(t, splitIDs(test.granted), append([]string{}, plan.Granted...))
 			require.Equal(t, test.blocker == "", len(plan.Blockers) == 0)
 			for _, blocker := range plan.Blockers {
@@ -182,13 +201,21 @@ func TestRetiredRoleLeavesOnceAnotherRoleHasItsCapability(t *testing.T) {
 }
 
 func TestReadSetCoversOnlyReportedVersions(t *testing.T) {
-	reads := NewReadSet(&seguepb.NodeRegistration{ReadVersions: map[string]*seguepb.VersionRange{"segment": {Min: 1, Max: 2}, "index": {Min: 1, Max: 1}}})
+	reads := NewReadSet(
+		&seguepb.NodeRegistration{
+			ReadVersions: map[string]*seguepb.VersionRange{"segment": {Min: 1, Max: 2}, "index": {Min: 1, Max: 1}},
+		},
+	)
 	for _, indexVersion := range []format.Version{1, 2} {
 		var versions VersionSet
-		versions.AddContents(&seguepb.ShardContents{Segments: []*seguepb.Segment{{
-			Files:   []*seguepb.FileReference{{Kind: uint32(format.KindSegment), Version: 2}},
-			Indexes: []*seguepb.IndexReference{{File: &seguepb.FileReference{Kind: uint32(format.KindIndex), Version: indexVersion}}},
-		}}})
+		versions.AddContents(&seguepb.ShardContents{Segments: []*seguepb.Segment{
+			{
+				Files: []*seguepb.FileReference{{Kind: uint32(format.KindSegment), Version: 2}},
+				Indexes: []*seguepb.IndexReference{
+					{File: &seguepb.FileReference{Kind: uint32(format.KindIndex), Version: indexVersion}},
+				},
+			},
+		}})
 		require.Equal(t, indexVersion == 1, reads.Covers(&versions), fmt.Sprint("index version ", indexVersion))
 	}
 }
@@ -201,6 +228,11 @@ func TestPlannersDoNotModifyTheirArguments(t *testing.T) {
 }
 
 func TestOnlyNodeOfACapabilityNamesWhatToAdd(t *testing.T) {
-	plan := PlanDrains(parseNodes(CapabilityQuery, "Asd"), []Shard{{Key: firstKey, ReplicaCount: 1}}, Replicas{firstKey: {"A"}}, nil)
+	plan := PlanDrains(
+		parseNodes(CapabilityQuery, "Asd"),
+		[]Shard{{Key: firstKey, ReplicaCount: 1}},
+		Replicas{firstKey: {"A"}},
+		nil,
+	)
 	require.Contains(t, plan.Blockers["A"], `the only node with the capability "query": start another node`)
 }

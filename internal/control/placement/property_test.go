@@ -22,7 +22,10 @@ func newModel(t testing.TB, nodeCount, shardCount, replicaCount int, getSize fun
 	m := &model{TB: t}
 	m.addNodes(nodeCount)
 	for index := range shardCount {
-		m.shards = append(m.shards, Shard{Key: ShardKey{1, uint32(index)}, ReplicaCount: replicaCount, SizeBytes: getSize()})
+		m.shards = append(
+			m.shards,
+			Shard{Key: ShardKey{1, uint32(index)}, ReplicaCount: replicaCount, SizeBytes: getSize()},
+		)
 	}
 	return m
 }
@@ -37,7 +40,8 @@ func (m *model) addNodes(count int) {
 
 func (m *model) countServing(key ShardKey) (count int) {
 	for index := range m.nodes {
-		if node := &m.nodes[index]; node.IsAvailable() && node.Serving[key] && slices.Contains(m.replicas[key], node.ID) {
+		if node := &m.nodes[index]; node.IsAvailable() && node.Serving[key] &&
+			slices.Contains(m.replicas[key], node.ID) {
 			count++
 		}
 	}
@@ -53,8 +57,14 @@ func (m *model) runStep() bool {
 	previous := m.replicas
 	m.replicas = PlanReplicas(m.nodes, m.shards, previous, true)
 	for key, holders := range m.replicas {
-		if m.countServing(key) < expectedCounts[key] || len(slices.Compact(slices.Sorted(slices.Values(holders)))) != len(holders) {
-			m.Fatalf("%s went from %v to %v, which drops a needed replica or repeats a node", key, previous[key], holders)
+		if m.countServing(key) < expectedCounts[key] ||
+			len(slices.Compact(slices.Sorted(slices.Values(holders)))) != len(holders) {
+			m.Fatalf(
+				"%s went from %v to %v, which drops a needed replica or repeats a node",
+				key,
+				previous[key],
+				holders,
+			)
 		}
 	}
 	for index := range m.nodes {
@@ -93,7 +103,13 @@ func (m *model) restartAllNodes() (waveCount int) {
 		require.Empty(m, PlanDrains(m.nodes, m.shards, m.replicas, nil).Granted, "the wave is maximal")
 		m.runStep()
 		for _, shard := range m.shards {
-			require.GreaterOrEqual(m, 2*m.countServing(shard.Key), min(shard.ReplicaCount, len(m.nodes)), "%s lost more than half", shard.Key)
+			require.GreaterOrEqual(
+				m,
+				2*m.countServing(shard.Key),
+				min(shard.ReplicaCount, len(m.nodes)),
+				"%s lost more than half",
+				shard.Key,
+			)
 		}
 		for index := range m.nodes {
 			if node := &m.nodes[index]; node.Permitted {
@@ -110,7 +126,13 @@ func TestRandomClustersConvergeAndRestartWithoutMovingData(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			m := newModel(t, 1+random.IntN(8), 1+random.IntN(24), 1+random.IntN(4), func() uint64 { return 1 << (18 + random.IntN(14)) })
+			m := newModel(
+				t,
+				1+random.IntN(8),
+				1+random.IntN(24),
+				1+random.IntN(4),
+				func() uint64 { return 1 << (18 + random.IntN(14)) },
+			)
 			m.runUntilStable()
 			m.addNodes(2 + random.IntN(6))
 			m.runUntilStable()
@@ -128,7 +150,11 @@ func TestRandomClustersConvergeAndRestartWithoutMovingData(t *testing.T) {
 					totalBytes += shard.SizeBytes
 				}
 			}
-			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(bytesByNode))), 3*totalBytes/uint64(2*len(m.nodes))+2*largestBytes+2*minReplicaWeight)
+			require.LessOrEqual(
+				t,
+				slices.Max(slices.Collect(maps.Values(bytesByNode))),
+				3*totalBytes/uint64(2*len(m.nodes))+2*largestBytes+2*minReplicaWeight,
+			)
 
 			before := m.replicas
 			m.restartAllNodes()

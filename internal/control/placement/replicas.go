@@ -65,7 +65,11 @@ func PlanReplicas(nodes []Node, shards []Shard, current Replicas, rebalance bool
 	for _, shard := range planner.shards {
 		planner.replaceLeavingHolders(shard)
 	}
-	if rebalance && !slices.ContainsFunc(planner.nodes, func(node *queryNode) bool { return !node.IsAvailable() || node.DrainRequested }) {
+	if rebalance &&
+		!slices.ContainsFunc(
+			planner.nodes,
+			func(node *queryNode) bool { return !node.IsAvailable() || node.DrainRequested },
+		) {
 		planner.startMoves()
 	}
 	next := make(Replicas, len(shards))
@@ -100,7 +104,8 @@ func newReplicaPlanner(nodes []Node, shards []Shard, current Replicas) *replicaP
 			shard.weight = 0
 		}
 		for _, nodeID := range current[shard.Key] {
-			if node := nodesByID[nodeID]; node != nil && node.Reads.Covers(&shard.Versions) && !slices.Contains(shard.holders, node) {
+			if node := nodesByID[nodeID]; node != nil && node.Reads.Covers(&shard.Versions) &&
+				!slices.Contains(shard.holders, node) {
 				appendHolder(shard, node)
 			}
 		}
@@ -124,7 +129,9 @@ func (p *replicaPlanner) findTarget(shard *shardPlan) *queryNode {
 	target := p.findLeastLoaded(shard.canAssign)
 	if target == nil && !slices.ContainsFunc(shard.holders, (*queryNode).isRunning) {
 		// This includes a leaving node, whose permit then waits for a successor.
-		return p.findLeastLoaded(func(node *queryNode) bool { return (node.IsLastResort || !node.Faulty) && shard.canLoadOn(node) })
+		return p.findLeastLoaded(
+			func(node *queryNode) bool { return (node.IsLastResort || !node.Faulty) && shard.canLoadOn(node) },
+		)
 	}
 	return target
 }
@@ -160,7 +167,10 @@ func (p *replicaPlanner) addMissingReplicas() {
 			}
 		}
 	}
-	slices.SortStableFunc(incomplete, func(left, right *shardPlan) int { return cmp.Compare(right.weight, left.weight) })
+	slices.SortStableFunc(
+		incomplete,
+		func(left, right *shardPlan) int { return cmp.Compare(right.weight, left.weight) },
+	)
 	for _, shard := range incomplete {
 		for len(shard.holders) < shard.ReplicaCount {
 			target := p.findTarget(shard)
@@ -207,7 +217,10 @@ func (p *replicaPlanner) replaceUnusableReplica(shard *shardPlan) {
 	if len(shard.holders) == 0 {
 		return
 	}
-	if !slices.ContainsFunc(shard.holders, func(node *queryNode) bool { return node.isRunning() && !node.IsLastResort }) {
+	if !slices.ContainsFunc(
+		shard.holders,
+		func(node *queryNode) bool { return node.isRunning() && !node.IsLastResort },
+	) {
 		if target := p.findTarget(shard); target != nil {
 			shard.holders = append(shard.holders, target)
 			target.load += shard.weight
@@ -266,7 +279,8 @@ func dropTemporaryReplicas(shard *shardPlan) {
 		if !node.Serving[shard.Key] {
 			node.incomingMoves++
 		}
-		complete = complete && node.IsAvailable() && !node.DrainRequested && !node.IsLastResort && node.Serving[shard.Key]
+		complete = complete && node.IsAvailable() && !node.DrainRequested && !node.IsLastResort &&
+			node.Serving[shard.Key]
 	}
 	if complete {
 		shard.holders = shard.getPermanentHolders()

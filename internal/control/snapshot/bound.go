@@ -82,8 +82,14 @@ func (s *Service) checkReaders(registrations []*seguepb.NodeRegistration, files 
 	for _, reader := range registrations {
 		for _, file := range files {
 			if kind := format.Kind(file.GetKind()); !gate.CanRead(reader, kind, file.GetVersion()) {
-				return status.Errorf(codes.FailedPrecondition, "node %s (generation %d) cannot read the snapshot's %s version %d",
-					reader.GetId(), reader.GetGeneration(), kind, file.GetVersion())
+				return status.Errorf(
+					codes.FailedPrecondition,
+					"node %s (generation %d) cannot read the snapshot's %s version %d",
+					reader.GetId(),
+					reader.GetGeneration(),
+					kind,
+					file.GetVersion(),
+				)
 			}
 		}
 	}

@@ -25,10 +25,18 @@ const (
 
 // RestoreSnapshot copies a snapshot into a new collection, and returns the snapshot. The collection
 // shares no file with its source, and appears only when it is complete.
-func (s *Service) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (s *Service) RestoreSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	name, target := request.GetName(), request.GetCollectionName()
 	if !catalog.CollectionNamePattern.MatchString(target) {
-		return nil, status.Errorf(codes.InvalidArgument, "collection name %q does not match %s", target, catalog.CollectionNamePattern)
+		return nil, status.Errorf(
+			codes.InvalidArgument,
+			"collection name %q does not match %s",
+			target,
+			catalog.CollectionNamePattern,
+		)
 	}
 	snapshot := s.cluster.Mirror.GetDirectory().GetSnapshots()[name]
 	ctx, end := s.beginOperation(ctx, snapshot.GetId())
@@ -69,7 +77,12 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 		}
 		contents := manifest.GetSnapshots()[snapshot.GetId()]
 		if contents == nil {
-			return status.Errorf(codes.DataLoss, "the manifest of shard %d lacks snapshot %s", shard.GetId(), snapshot.GetId())
+			return status.Errorf(
+				codes.DataLoss,
+				"the manifest of shard %d lacks snapshot %s",
+				shard.GetId(),
+				snapshot.GetId(),
+			)
 		}
 		contentsByShard[shard.GetId()], files = contents, append(files, catalog.ListFiles(contents)...)
 	}
@@ -105,7 +118,11 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 }
 
 // copyFiles copies each distinct file into collection, and returns the new key of each old key.
-func (s *Service) copyFiles(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) (map[string]string, error) {
+func (s *Service) copyFiles(
+	ctx context.Context,
+	collection *seguepb.CollectionRecord,
+	files []*seguepb.FileReference,
+) (map[string]string, error) {
 	var batches [][]*seguepb.FileReference
 	copiedKeys, batchBytes := map[string]string{}, s.copyBatchBytes
 	for _, file := range files {
@@ -126,11 +143,22 @@ func (s *Service) copyFiles(ctx context.Context, collection *seguepb.CollectionR
 			var retry jobs.Backoff
 			for {
 				var err error
-				if copies[index], err = s.copyBatch(groupContext, collection, batch); err == nil || groupContext.Err() != nil {
+				if copies[index], err = s.copyBatch(
+					groupContext,
+					collection,
+					batch,
+				); err == nil ||
+					groupContext.Err() != nil {
 					return err
 				}
 				if retry.RecordUnlessTransient(err); retry.FailureCount == maxCopyFailures {
-					return status.Errorf(codes.Internal, "the copy of %s has failed %d times: %v", batch[0].GetKey(), maxCopyFailures, err)
+					return status.Errorf(
+						codes.Internal,
+						"the copy of %s has failed %d times: %v",
+						batch[0].GetKey(),
+						maxCopyFailures,
+						err,
+					)
 				}
 				syncutil.Sleep(groupContext, time.Until(retry.RetryTime))
 			}
@@ -149,18 +177,32 @@ func (s *Service) copyFiles(ctx context.Context, collection *seguepb.CollectionR
 
 // copyBatch runs one copy task. Garbage collection ignores the outputs, since no directory entry
 // names their collection yet.
-func (s *Service) copyBatch(ctx context.Context, collection *seguepb.CollectionRecord, files []*seguepb.FileReference) ([]*seguepb.FileReference, error) {
+func (s *Service) copyBatch(
+	ctx context.Context,
+	collection *seguepb.CollectionRecord,
+	files []*seguepb.FileReference,
+) ([]*seguepb.FileReference, error) {
 	task := &seguepb.Task{Collection: collection, Operation: &seguepb.Task_Copy{Copy: &seguepb.CopyTask{Files: files}}}
 	result, err := s.runner.RunTask(ctx, task)
 	if err != nil {
 		return nil, err
 	}
 	if len(result.GetCopies()) != len(files) {
-		return nil, fmt.Errorf("%w: %d copies, expected %d", compaction.ErrInvalidResult, len(result.GetCopies()), len(files))
+		return nil, fmt.Errorf(
+			"%w: %d copies, expected %d",
+			compaction.ErrInvalidResult,
+			len(result.GetCopies()),
+			len(files),
+		)
 	}
 	for index, copied := range result.GetCopies() {
 		if copied.GetChecksum() != files[index].GetChecksum() || copied.GetSizeBytes() != files[index].GetSizeBytes() {
-			return nil, fmt.Errorf("%w: %s differs from %s", compaction.ErrInvalidResult, copied.GetKey(), files[index].GetKey())
+			return nil, fmt.Errorf(
+				"%w: %s differs from %s",
+				compaction.ErrInvalidResult,
+				copied.GetKey(),
+				files[index].GetKey(),
+			)
 		}
 	}
 	return result.GetCopies(), nil

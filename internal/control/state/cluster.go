@@ -121,7 +121,10 @@ func FollowCollectionsLocked[Value any](cluster *Cluster, values map[uint64]*Val
 	if !cluster.isDirectoryChanged {
 		return
 	}
-	maps.DeleteFunc(values, func(collectionID uint64, _ *Value) bool { return cluster.Collections[collectionID] == nil })
+	maps.DeleteFunc(
+		values,
+		func(collectionID uint64, _ *Value) bool { return cluster.Collections[collectionID] == nil },
+	)
 	for collectionID, collection := range cluster.Collections {
 		if values[collectionID] == nil {
 			values[collectionID] = newValue(collection)

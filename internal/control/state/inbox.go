@@ -33,7 +33,10 @@ func (i *inbox) takeEvents() events {
 	defer i.mutex.Unlock()
 	taken := i.events
 	i.events = events{
-		map[uint64]bool{}, map[uint32]*seguepb.LogReport{}, map[shardKey]*seguepb.ReplicaReport{}, map[shardKey]string{},
+		map[uint64]bool{},
+		map[uint32]*seguepb.LogReport{},
+		map[shardKey]*seguepb.ReplicaReport{},
+		map[shardKey]string{},
 	}
 	return taken
 }

@@ -34,8 +34,14 @@ type simulation struct {
 
 func newSimulation(seed uint64) *simulation {
 	return &simulation{
-		controller: NewController(), random: rand.New(rand.NewPCG(seed, 0)), capacity: 300, searchRate: 2000, putRate: 100,
-		searchSlowdown: 1, affectsSearch: true, affectsPut: true,
+		controller:     NewController(),
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		capacity:       300,
+		searchRate:     2000,
+		putRate:        100,
+		searchSlowdown: 1,
+		affectsSearch:  true,
+		affectsPut:     true,
 	}
 }
 
@@ -91,7 +97,12 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 			latencies := slices.Sorted(slices.Values(slices.Concat(steps[len(steps)-20:]...)))
 			worstP99 = max(worstP99, float64(latencies[len(latencies)-int(s.searchRate/10)])/1000)
 		}
-		s.delayed.GrantedBytes, s.delayed.Limited = uint64(used*mebibyte*StepInterval.Seconds()), offered < min(s.demand, s.capacity)
+		s.delayed.GrantedBytes, s.delayed.Limited = uint64(
+			used*mebibyte*StepInterval.Seconds(),
+		), offered < min(
+			s.demand,
+			s.capacity,
+		)
 		s.controller.Step(s.delayed)
 		s.delayed, throughput = next, throughput+used/float64(stepCount)
 	}
@@ -127,7 +138,12 @@ func TestControllerFindsTheSpareBandwidth(t *testing.T) {
 				test.change(s)
 				s.startWork()
 				throughput, worstP99 := s.run(150 * time.Second)
-				t.Logf("seed %d: %.0f%% of the capacity, worst search p99 %.1f ms", seed, 100*throughput/s.capacity, worstP99)
+				t.Logf(
+					"seed %d: %.0f%% of the capacity, worst search p99 %.1f ms",
+					seed,
+					100*throughput/s.capacity,
+					worstP99,
+				)
 				require.GreaterOrEqual(t, throughput/s.capacity, test.minShare)
 				require.LessOrEqual(t, throughput/s.capacity, test.maxShare)
 				require.Less(t, worstP99, 8.5, "the worst window without background work has about 5.8 ms")

@@ -64,7 +64,16 @@ func TestReadsMayObserveOnlyPermittedStates(t *testing.T) {
 				}
 				var c checker
 				c.checkRows(a, []int64{test.key})
-				require.Equal(t, start >= test.from && start <= until, c.violationCount == 0, "%s at %g s, strong %t: %v", test.name, start, strong, c.messages)
+				require.Equal(
+					t,
+					start >= test.from && start <= until,
+					c.violationCount == 0,
+					"%s at %g s, strong %t: %v",
+					test.name,
+					start,
+					strong,
+					c.messages,
+				)
 			}
 		}
 	}
@@ -160,7 +169,11 @@ func TestKeyIsNotWrittenWhileAnEarlierWriteMayApply(t *testing.T) {
 	m, random := newTestModel(), rand.New(rand.NewPCG(4, 4))
 	retried := m.planWrite(upsertWrite, 20, random, 0)
 	m.acknowledgeWrite(retried, 0, true)
-	keys := slices.Concat(retried.keys, m.planWrite(upsertWrite, 20, random, 0).keys, m.planWrite(deleteWrite, 1000, random, 0).keys)
+	keys := slices.Concat(
+		retried.keys,
+		m.planWrite(upsertWrite, 20, random, 0).keys,
+		m.planWrite(deleteWrite, 1000, random, 0).keys,
+	)
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(keys))), 1040)
 }
 
@@ -176,8 +189,13 @@ func TestRecallIsAgainstTheRowsLiveAtTheTime(t *testing.T) {
 	incomplete := searchExactly(m, rows, filter, topK+3)
 	incomplete.scores = incomplete.scores[3:]
 	samples := []*recallSample{
-		{answer: early, filter: rowFilter{ranks: filter}}, {answer: searchExactly(m, rows, filter, topK), filter: rowFilter{ranks: filter}},
-		{answer: searchExactly(m, rows, rankRange{}, topK)}, {answer: incomplete, filter: rowFilter{ranks: filter}},
+		{
+			answer: early,
+			filter: rowFilter{ranks: filter},
+		},
+		{answer: searchExactly(m, rows, filter, topK), filter: rowFilter{ranks: filter}},
+		{answer: searchExactly(m, rows, rankRange{}, topK)},
+		{answer: incomplete, filter: rowFilter{ranks: filter}},
 	}
 	computeRecall(t.Context(), m, samples)
 	for i, expected := range []float64{1, 1, 1, 0.7} {
@@ -192,7 +210,10 @@ func TestAnswersAreCheckedWhileAWriteHoldsTheModelMutex(t *testing.T) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var c checker
-	go c.checkRows(&answer{model: m, strong: true, keys: batch.keys, read: interval{3 * time.Second, 4 * time.Second}}, nil)
+	go c.checkRows(
+		&answer{model: m, strong: true, keys: batch.keys, read: interval{3 * time.Second, 4 * time.Second}},
+		nil,
+	)
 	require.Eventually(t, func() bool { return c.getViolationCount() == 1 }, 10*time.Second, time.Millisecond)
 }
 

@@ -66,7 +66,11 @@ func (r *run) pauseQueryNode(ctx context.Context) error {
 func (r *run) injectRestartFaults(ctx context.Context) error {
 	indexDone := make(chan error, 1)
 	go func() { indexDone <- r.killNode(ctx, localcluster.RoleIndex) }()
-	return errors.Join(syncutil.SleepOrError(ctx, 500*time.Millisecond), r.killNode(ctx, localcluster.RoleCoordinator), <-indexDone)
+	return errors.Join(
+		syncutil.SleepOrError(ctx, 500*time.Millisecond),
+		r.killNode(ctx, localcluster.RoleCoordinator),
+		<-indexDone,
+	)
 }
 
 // injectConversionFaults runs after the finalization, one fault at a time. Query nodes fail here and
@@ -79,7 +83,11 @@ func (r *run) injectConversionFaults(ctx context.Context) error {
 		return err
 	}
 	for _, role := range []string{localcluster.RoleQuery, localcluster.RoleStream, localcluster.RoleData, localcluster.RoleProxy} {
-		if err := errors.Join(syncutil.SleepOrError(ctx, 2*time.Second), waitForReplicas(), r.killNode(ctx, role)); err != nil {
+		if err := errors.Join(
+			syncutil.SleepOrError(ctx, 2*time.Second),
+			waitForReplicas(),
+			r.killNode(ctx, role),
+		); err != nil {
 			return err
 		}
 	}

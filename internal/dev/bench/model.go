@@ -109,7 +109,12 @@ type model struct {
 }
 
 func newModel(name string, loadedCount int64) *model {
-	m := &model{name: name, workload: rangeWorkload{}, loadedCount: loadedCount, bucketCount: max(loadedCount/keysPerBucket, 1)}
+	m := &model{
+		name:        name,
+		workload:    rangeWorkload{},
+		loadedCount: loadedCount,
+		bucketCount: max(loadedCount/keysPerBucket, 1),
+	}
 	for key := range loadedCount {
 		m.keys.appendZero()
 		*m.liveKeys.appendZero() = int32(key)
@@ -141,7 +146,11 @@ type writeBatch struct {
 func (m *model) planWrite(kind writeKind, rowCount int, random *rand.Rand, now time.Duration) writeBatch {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	batch := writeBatch{kind: kind, keys: make([]int64, 0, rowCount), firstVersion: m.loadedCount + int64(m.events.getLength())}
+	batch := writeBatch{
+		kind:         kind,
+		keys:         make([]int64, 0, rowCount),
+		firstVersion: m.loadedCount + int64(m.events.getLength()),
+	}
 	for attempt := 0; len(batch.keys) < rowCount && attempt < 50*rowCount; attempt++ {
 		key := m.selectKeyLocked(kind, random)
 		if key < 0 {

@@ -139,9 +139,14 @@ func (t *traffic) fillSample(s *Sample) {
 	s.SearchRate = searches.count - s.FailedSearches
 	_, s.WriteRate = t.countWrittenRows(second)
 	s.SearchP50Milliseconds, s.SearchP99Milliseconds = searches.getPercentile(50), searches.getPercentile(99)
-	s.StrongP99Milliseconds, s.WriteP99Milliseconds = t.strongSearches.getHistogram(second).getPercentile(99), writes.getPercentile(99)
+	s.StrongP99Milliseconds, s.WriteP99Milliseconds = t.strongSearches.getHistogram(second).
+		getPercentile(99),
+		writes.getPercentile(
+			99,
+		)
 	s.EchoP99Milliseconds = t.echoes.getHistogram(second).getPercentile(99)
-	s.WindowP99Milliseconds = t.searches.getHistogram(interval{second.end - windowDuration, second.end}).getPercentile(99)
+	s.WindowP99Milliseconds = t.searches.getHistogram(interval{second.end - windowDuration, second.end}).
+		getPercentile(99)
 }
 
 func (r *run) getStoreTotals(ctx context.Context) (byteCount, requestCount uint64) {
@@ -160,14 +165,28 @@ func (r *run) monitorCluster(ctx context.Context) (timeline []Sample) {
 	previousBytes, previousRequests := r.getStoreTotals(ctx)
 	for second := 0; syncutil.SleepOrError(ctx, time.Duration(second+1)*time.Second-r.traffic.getTime()) == nil; second++ {
 		current := r.meter.measureUsage()
-		sample := Sample{Second: second, Stage: r.getStageName(), CoresByRole: map[string]float64{}, RSSBytesByRole: current.rssBytesByRole}
-		for role, total := range current.cpuByRole {
-			sample.CoresByRole[role] = float64(int(100*(total-previous.cpuByRole[role]).Seconds()/current.takenAt.Sub(previous.takenAt).Seconds())) / 100
+		sample := Sample{
+			Second:         second,
+			Stage:          r.getStageName(),
+			CoresByRole:    map[string]float64{},
+			RSSBytesByRole: current.rssBytesByRole,
 		}
-		sample.StolenCores = (current.stolenTime - previous.stolenTime).Seconds() / current.takenAt.Sub(previous.takenAt).Seconds()
+		for role, total := range current.cpuByRole {
+			sample.CoresByRole[role] = float64(
+				int(100*(total-previous.cpuByRole[role]).Seconds()/current.takenAt.Sub(previous.takenAt).Seconds()),
+			) / 100
+		}
+		sample.StolenCores = (current.stolenTime - previous.stolenTime).Seconds() / current.takenAt.Sub(previous.takenAt).
+			Seconds()
 		previous = current
 		if byteCount, requestCount := r.getStoreTotals(ctx); byteCount > 0 {
-			sample.StoreBytesPerSecond, sample.StoreRequestRate = byteCount-min(previousBytes, byteCount), requestCount-min(previousRequests, requestCount)
+			sample.StoreBytesPerSecond, sample.StoreRequestRate = byteCount-min(
+				previousBytes,
+				byteCount,
+			), requestCount-min(
+				previousRequests,
+				requestCount,
+			)
 			previousBytes, previousRequests = byteCount, requestCount
 		}
 		if latest := r.getStatus(ctx); latest != nil {
@@ -185,8 +204,20 @@ func (r *run) monitorCluster(ctx context.Context) (timeline []Sample) {
 func (r *run) printSample(s Sample) {
 	r.traffic.fillSample(&s)
 	const older, newer = localcluster.OldGeneration, localcluster.NewGeneration
-	r.printf("%4ds %-10s %6d searches/s p99 %8s | %6d writes/s p99 %8s | nodes %d old %d new | data %d MiB old %d MiB new | store %d MiB/s | %d failed %d wrong",
-		s.Second, s.Stage, s.SearchRate, formatMilliseconds(s.SearchP99Milliseconds), s.WriteRate, formatMilliseconds(s.WriteP99Milliseconds),
-		s.NodesByGeneration[older], s.NodesByGeneration[newer], s.BytesByFormat[older]>>20, s.BytesByFormat[newer]>>20, s.StoreBytesPerSecond>>20,
-		r.traffic.countFailedSearches(), r.checker.getViolationCount())
+	r.printf(
+		"%4ds %-10s %6d searches/s p99 %8s | %6d writes/s p99 %8s | nodes %d old %d new | data %d MiB old %d MiB new | store %d MiB/s | %d failed %d wrong",
+		s.Second,
+		s.Stage,
+		s.SearchRate,
+		formatMilliseconds(s.SearchP99Milliseconds),
+		s.WriteRate,
+		formatMilliseconds(s.WriteP99Milliseconds),
+		s.NodesByGeneration[older],
+		s.NodesByGeneration[newer],
+		s.BytesByFormat[older]>>20,
+		s.BytesByFormat[newer]>>20,
+		s.StoreBytesPerSecond>>20,
+		r.traffic.countFailedSearches(),
+		r.checker.getViolationCount(),
+	)
 }

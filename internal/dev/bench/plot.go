@@ -56,7 +56,10 @@ func listDetailPanels() []panel {
 	cores, memory := panel{title: "CPU (cores)"}, panel{title: "Resident memory (MiB)"}
 	for _, role := range []string{localcluster.RoleQuery, localcluster.RoleProxy, localcluster.RoleData, localcluster.RoleStream, localcluster.ServiceStore} {
 		cores.lines = append(cores.lines, series{role, func(s *Sample) float64 { return s.CoresByRole[role] }})
-		memory.lines = append(memory.lines, series{role, func(s *Sample) float64 { return float64(s.RSSBytesByRole[role]) / (1 << 20) }})
+		memory.lines = append(
+			memory.lines,
+			series{role, func(s *Sample) float64 { return float64(s.RSSBytesByRole[role]) / (1 << 20) }},
+		)
 	}
 	return []panel{
 		{"Other p99 of 1 s (ms)", []series{
@@ -99,7 +102,12 @@ func (r *Result) drawPanels(panels []panel) string {
 	}
 	height := marginTop + float64(len(panels))*(panelHeight+panelGap)
 	var image strings.Builder
-	fmt.Fprintf(&image, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" font-family="sans-serif" font-size="12" fill="#424a53">`+"\n", imageWidth, height)
+	fmt.Fprintf(
+		&image,
+		`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" font-family="sans-serif" font-size="12" fill="#424a53">`+"\n",
+		imageWidth,
+		height,
+	)
 	image.WriteString(`<rect width="100%" height="100%" fill="#fff"/>` + "\n")
 	drawText := func(x, y float64, attributes, text string) {
 		fmt.Fprintf(&image, `<text x="%.1f" y="%.1f" %s>%s</text>`+"\n", x, y, attributes, html.EscapeString(text))
@@ -112,8 +120,14 @@ func (r *Result) drawPanels(panels []panel) string {
 		drawText((left+right)/2, 14, `text-anchor="middle" font-style="italic"`, stage.Name)
 	}
 	for _, event := range r.Events {
-		fmt.Fprintf(&image, `<path d="M%.1f %g V%g" stroke="#8c959f" stroke-dasharray="2 4"><title>%s</title></path>`+"\n",
-			getX(event.Second), marginTop, height, html.EscapeString(event.Description))
+		fmt.Fprintf(
+			&image,
+			`<path d="M%.1f %g V%g" stroke="#8c959f" stroke-dasharray="2 4"><title>%s</title></path>`+"\n",
+			getX(event.Second),
+			marginTop,
+			height,
+			html.EscapeString(event.Description),
+		)
 	}
 	for i, panel := range panels {
 		top := marginTop + 26 + float64(i)*(panelHeight+panelGap)
@@ -130,7 +144,13 @@ func (r *Result) drawPanels(panels []panel) string {
 		// An infinite latency is drawn at the top.
 		getY := func(value float64) float64 { return top + panelHeight*(1-min(value/highest, 1)) }
 		for value := 0.0; value <= highest; value += step {
-			fmt.Fprintf(&image, `<path d="M%g %.1f H%g" stroke="#d8dee4"/>`+"\n", marginLeft, getY(value), imageWidth-marginRight)
+			fmt.Fprintf(
+				&image,
+				`<path d="M%g %.1f H%g" stroke="#d8dee4"/>`+"\n",
+				marginLeft,
+				getY(value),
+				imageWidth-marginRight,
+			)
 			drawText(marginLeft-6, getY(value)+4, `text-anchor="end"`, fmt.Sprintf("%g", value))
 		}
 		timeStep := roundUpStep(duration / 10)
@@ -139,10 +159,24 @@ func (r *Result) drawPanels(panels []panel) string {
 		}
 		drawText(marginLeft, top-8, `font-weight="bold"`, panel.title)
 		for j, line := range panel.lines {
-			drawText(imageWidth-marginRight-115*float64(len(panel.lines)-1-j), top-8, `text-anchor="end" fill="`+lineColors[j]+`"`, line.label)
-			fmt.Fprintf(&image, `<polyline fill="none" stroke-width="1.5" stroke-linejoin="round" stroke="%s" points="`, lineColors[j])
+			drawText(
+				imageWidth-marginRight-115*float64(len(panel.lines)-1-j),
+				top-8,
+				`text-anchor="end" fill="`+lineColors[j]+`"`,
+				line.label,
+			)
+			fmt.Fprintf(
+				&image,
+				`<polyline fill="none" stroke-width="1.5" stroke-linejoin="round" stroke="%s" points="`,
+				lineColors[j],
+			)
 			for k := range samples {
-				fmt.Fprintf(&image, "%.1f,%.1f ", getX(float64(samples[k].Second)+0.5), getY(line.getValue(&samples[k])))
+				fmt.Fprintf(
+					&image,
+					"%.1f,%.1f ",
+					getX(float64(samples[k].Second)+0.5),
+					getY(line.getValue(&samples[k])),
+				)
 			}
 			image.WriteString("\"/>\n")
 		}

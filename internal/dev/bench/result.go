@@ -148,7 +148,13 @@ func (r *run) summarizeStage(current, next *stage) StageResult {
 			unfilteredSum, unfilteredCount = unfilteredSum+sample.recall, unfilteredCount+1
 		}
 	}
-	result.Recall, result.UnfilteredRecall = divide(sum, result.RecallSampleCount), divide(unfilteredSum, unfilteredCount)
+	result.Recall, result.UnfilteredRecall = divide(
+		sum,
+		result.RecallSampleCount,
+	), divide(
+		unfilteredSum,
+		unfilteredCount,
+	)
 	return result
 }
 
@@ -176,7 +182,9 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 		switch stage.Name {
 		case stageBaseline:
 			result.BaselineP99Milliseconds, result.ServerCPUMicrosecondsPerSearch = stage.SearchP99Milliseconds, stage.ServerCPUMicrosecondsPerSearch
-			result.BaselineWorstWindowP99Milliseconds, _ = t.searches.findWorstWindow(interval{current.start, next.start})
+			result.BaselineWorstWindowP99Milliseconds, _ = t.searches.findWorstWindow(
+				interval{current.start, next.start},
+			)
 		case stageRestart:
 			result.RestartSeconds, windows.start = stage.Seconds, max(current.start-windowDuration, whole.start)
 		case stageConversion:
@@ -191,10 +199,16 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 	r.summarizeNoise(windows, worstStart)
 	result.BoundedWorstWindowP99Milliseconds, _ = t.boundedSearches.findWorstWindow(windows)
 	result.SearchRate, result.WriteRate = r.getRates(whole)
-	result.StrongP99Milliseconds, result.WriteP99Milliseconds = t.strongSearches.getHistogram(whole).getPercentile(99), t.writes.getHistogram(whole).getPercentile(99)
+	result.StrongP99Milliseconds, result.WriteP99Milliseconds = t.strongSearches.getHistogram(whole).
+		getPercentile(99),
+		t.writes.getHistogram(whole).
+			getPercentile(99)
 	result.LatenessP99Milliseconds = t.lateness.getHistogram(whole).getPercentile(99)
 	offered, acknowledged := t.countWrittenRows(whole)
-	result.AcknowledgedFraction, result.WriteStallSeconds = 1-divide(offered-acknowledged, offered), t.longestWriteStall.Seconds()
+	result.AcknowledgedFraction, result.WriteStallSeconds = 1-divide(
+		offered-acknowledged,
+		offered,
+	), t.longestWriteStall.Seconds()
 	result.FailedSearches, result.FailedWrites, result.FailedChecks = t.searches.failureCount, t.writes.failureCount, t.failedProbeCount
 	result.RetryCount, result.ErrorMessages = r.client.retryCount.Load(), append([]string{}, t.errorMessages...)
 	result.Violations, result.ViolationMessages = r.checker.violationCount, append([]string{}, r.checker.messages...)
@@ -203,7 +217,13 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 		t.fillSample(&result.Timeline[i])
 	}
 	result.Scenario = r.scenario
-	result.Host = fmt.Sprintf("%d cores, %s/%s, %s", runtime.NumCPU(), runtime.GOOS, runtime.GOARCH, simd.GetLevelName())
+	result.Host = fmt.Sprintf(
+		"%d cores, %s/%s, %s",
+		runtime.NumCPU(),
+		runtime.GOOS,
+		runtime.GOARCH,
+		simd.GetLevelName(),
+	)
 	result.evaluate(runErr)
 }
 
@@ -218,7 +238,11 @@ func (r *Result) evaluate(runErr error) {
 	addReason(runErr != nil, "the run did not finish: %v", runErr)
 	addReason(r.Violations > 0, "the checker found %d violations", r.Violations)
 	addReason(r.Recall < minRecall, "recall is %.4f in one stage, expected at least %g", r.Recall, minRecall)
-	addReason(r.AcknowledgedFraction < minAcknowledgedFraction, "%.2f%% of the writes were acknowledged, expected at least 99%%", 100*r.AcknowledgedFraction)
+	addReason(
+		r.AcknowledgedFraction < minAcknowledgedFraction,
+		"%.2f%% of the writes were acknowledged, expected at least 99%%",
+		100*r.AcknowledgedFraction,
+	)
 	addReason(r.FailedSearches > 0, "%d searches failed", r.FailedSearches)
 	addReason(r.WriteStallSeconds > maxWriteStallSeconds,
 		"writes stalled for %.1f s, expected at most %d", r.WriteStallSeconds, maxWriteStallSeconds)
@@ -236,6 +260,9 @@ func (r *Result) evaluate(runErr error) {
 	if r.Scenario.RequireFlat {
 		limit := max(1.25*r.BaselineP99Milliseconds, r.BaselineP99Milliseconds+2)
 		met := r.WorstWindowP99Milliseconds <= limit && limit < InfiniteMilliseconds && runErr == nil
-		r.Targets = append(r.Targets, TargetResult{"worst_window_p99_ms (flat)", r.WorstWindowP99Milliseconds, limit, met})
+		r.Targets = append(
+			r.Targets,
+			TargetResult{"worst_window_p99_ms (flat)", r.WorstWindowP99Milliseconds, limit, met},
+		)
 	}
 }

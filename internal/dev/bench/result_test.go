@@ -43,8 +43,12 @@ func TestEveryScenarioLimitNamesAFigure(t *testing.T) {
 
 func TestReportIsWellFormedAndEscapesMessages(t *testing.T) {
 	result := Result{
-		Stages: []StageResult{{Name: stageRestart, Seconds: 2}}, Events: []Event{{1, "<script>"}}, ErrorMessages: []string{"<script>"},
-		Timeline: []Sample{{SearchP99Milliseconds: 3}, {Second: 1, SearchP99Milliseconds: InfiniteMilliseconds}},
+		Stages: []StageResult{
+			{Name: stageRestart, Seconds: 2},
+		},
+		Events:        []Event{{1, "<script>"}},
+		ErrorMessages: []string{"<script>"},
+		Timeline:      []Sample{{SearchP99Milliseconds: 3}, {Second: 1, SearchP99Milliseconds: InfiniteMilliseconds}},
 	}
 	var image, page bytes.Buffer
 	require.NoError(t, result.WriteSVG(&image))

@@ -48,7 +48,13 @@ func (r *run) runSurge(ctx context.Context) error {
 	defer cancel()
 	startGenerator := func(rate float64, seed uint64, send func(time.Duration, *rand.Rand)) {
 		surge.generators.Go(func() {
-			runOpenLoop(surgeContext, surge.origin, arrivalProcess{rate, getBurstFactor, seed}, send, func(time.Duration) {})
+			runOpenLoop(
+				surgeContext,
+				surge.origin,
+				arrivalProcess{rate, getBurstFactor, seed},
+				send,
+				func(time.Duration) {},
+			)
 		})
 	}
 	startGenerator(s.SurgeSearchRate, s.Seed+3, surge.sendSearch)
@@ -62,8 +68,15 @@ func (r *run) runSurge(ctx context.Context) error {
 	answered, refused := surge.searches.getHistogram(period).dropFailures(), surge.searchFailures.getHistogram(period)
 	_, rowCount := surge.countWrittenRows(period)
 	r.result.Surge = &SurgeResult{
-		AnsweredSearchRate: math.Round(divide(answered.count, seconds)), RefusedSearchRate: math.Round(divide(refused.count, seconds)),
-		AnsweredP50Ms: answered.getPercentile(50), AnsweredP99Ms: answered.getPercentile(99), RefusalP99Ms: refused.getPercentile(99),
+		AnsweredSearchRate: math.Round(
+			divide(answered.count, seconds),
+		),
+		RefusedSearchRate: math.Round(divide(refused.count, seconds)),
+		AnsweredP50Ms: answered.getPercentile(
+			50,
+		),
+		AnsweredP99Ms:          answered.getPercentile(99),
+		RefusalP99Ms:           refused.getPercentile(99),
 		AcknowledgedWriteRate:  math.Round(divide(rowCount, seconds)),
 		AcknowledgedWriteP99Ms: surge.writes.getHistogram(period).dropFailures().getPercentile(99),
 		RegularStrongP99Ms:     r.traffic.strongSearches.getHistogram(period).getPercentile(99),

@@ -36,7 +36,15 @@ func (t preciseTimer) sleepFor(duration time.Duration) {
 				return true
 			}
 			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
-			_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+			_, _, errno = unix.RawSyscall6(
+				unix.SYS_TIMERFD_SETTIME,
+				t.descriptor,
+				0,
+				uintptr(unsafe.Pointer(&setting)),
+				0,
+				0,
+				0,
+			)
 			isArmed = true
 			return errno != 0
 		})

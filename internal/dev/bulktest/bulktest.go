@@ -98,7 +98,10 @@ func WriteFile(t testing.TB, text string, hasStringKeys, hasAutoID bool) string 
 		keyType = "VarChar"
 	}
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
-	require.NoError(t, os.WriteFile(path+".schema.json", fmt.Appendf(nil, definitionTemplate, keyType, hasAutoID), 0o644))
+	require.NoError(
+		t,
+		os.WriteFile(path+".schema.json", fmt.Appendf(nil, definitionTemplate, keyType, hasAutoID), 0o644),
+	)
 	return path
 }
 

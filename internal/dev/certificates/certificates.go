@@ -22,7 +22,12 @@ const validity = 365 * 24 * time.Hour
 // GetFiles returns the paths that Generate writes in directory.
 func GetFiles(directory string) security.TLSFiles {
 	return security.TLSFiles{
-		CAFile: filepath.Join(directory, "ca.pem"), CertificateFile: filepath.Join(directory, "cert.pem"), KeyFile: filepath.Join(directory, "key.pem"),
+		CAFile: filepath.Join(
+			directory,
+			"ca.pem",
+		),
+		CertificateFile: filepath.Join(directory, "cert.pem"),
+		KeyFile:         filepath.Join(directory, "key.pem"),
 	}
 }
 
@@ -30,7 +35,12 @@ func GetFiles(directory string) security.TLSFiles {
 // addresses. It discards the authority's key.
 func Generate(directory string) (files security.TLSFiles, err error) {
 	authority := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Segue development CA"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		Subject: pkix.Name{
+			CommonName: "Segue development CA",
+		},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageCertSign,
 	}
 	authorityKey, authorityDER, err := issueCertificate(authority, nil, nil)
 	if err != nil {
@@ -40,8 +50,13 @@ func Generate(directory string) (files security.TLSFiles, err error) {
 		return files, err
 	}
 	key, certificateDER, err := issueCertificate(&x509.Certificate{
-		Subject: pkix.Name{CommonName: "localhost"}, DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
-		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		Subject: pkix.Name{
+			CommonName: "localhost",
+		},
+		DNSNames:    []string{"localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}, authority, authorityKey)
 	if err != nil {
 		return files, err
@@ -63,7 +78,10 @@ func Generate(directory string) (files security.TLSFiles, err error) {
 }
 
 // issueCertificate creates a key and its certificate, which is self-signed if issuer is nil.
-func issueCertificate(template, issuer *x509.Certificate, issuerKey *ecdsa.PrivateKey) (*ecdsa.PrivateKey, []byte, error) {
+func issueCertificate(
+	template, issuer *x509.Certificate,
+	issuerKey *ecdsa.PrivateKey,
+) (*ecdsa.PrivateKey, []byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err

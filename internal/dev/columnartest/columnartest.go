@@ -33,7 +33,11 @@ func NewFullSchema(keyType seguepb.DataType, dimension int) *seguepb.Schema {
 	}
 	for dataType := seguepb.DataType_DATA_TYPE_BOOL; dataType <= seguepb.DataType_DATA_TYPE_ARRAY; dataType++ {
 		name := strings.ToLower(strings.TrimPrefix(dataType.String(), "DATA_TYPE_"))
-		fields = append(fields, &seguepb.Field{Name: "required_" + name, Type: dataType}, &seguepb.Field{Name: "nullable_" + name, Type: dataType, Nullable: true})
+		fields = append(
+			fields,
+			&seguepb.Field{Name: "required_" + name, Type: dataType},
+			&seguepb.Field{Name: "nullable_" + name, Type: dataType, Nullable: true},
+		)
 	}
 	for index, field := range fields {
 		field.Id = uint32(schema.FirstFieldID + index)
@@ -45,7 +49,10 @@ func NewFullSchema(keyType seguepb.DataType, dimension int) *seguepb.Schema {
 func NewSmallSchema(dimension int) *seguepb.Schema {
 	kept := []string{"embedding", "id", "nullable_bool", "nullable_int64", "nullable_string"}
 	result := NewFullSchema(seguepb.DataType_DATA_TYPE_INT64, dimension)
-	result.Fields = slices.DeleteFunc(result.Fields, func(field *seguepb.Field) bool { return !slices.Contains(kept, field.GetName()) })
+	result.Fields = slices.DeleteFunc(
+		result.Fields,
+		func(field *seguepb.Field) bool { return !slices.Contains(kept, field.GetName()) },
+	)
 	return result
 }
 
@@ -53,7 +60,10 @@ func NewSmallSchema(dimension int) *seguepb.Schema {
 func NewRandomSchema(random *rand.Rand) *seguepb.Schema {
 	keyType := []seguepb.DataType{seguepb.DataType_DATA_TYPE_INT64, seguepb.DataType_DATA_TYPE_STRING}[random.IntN(2)]
 	result := NewFullSchema(keyType, []int{1, 2, 3, 100, 128}[random.IntN(5)])
-	result.Fields = slices.DeleteFunc(result.Fields, func(field *seguepb.Field) bool { return !field.GetPrimaryKey() && random.IntN(3) == 0 })
+	result.Fields = slices.DeleteFunc(
+		result.Fields,
+		func(field *seguepb.Field) bool { return !field.GetPrimaryKey() && random.IntN(3) == 0 },
+	)
 	return result
 }
 
@@ -121,13 +131,22 @@ func VisitDamagedCopies(object []byte, visit func(damaged []byte)) {
 
 // Reseal returns a copy of object with an envelope that is valid for its payload.
 func Reseal(kind format.Kind, version format.Version, object []byte) []byte {
-	return format.Seal(kind, version, append(format.NewObject(len(object)), object[min(format.HeaderSize, len(object)):]...))
+	return format.Seal(
+		kind,
+		version,
+		append(format.NewObject(len(object)), object[min(format.HeaderSize, len(object)):]...),
+	)
 }
 
 // RequireTypedError fails unless err is format.ErrCorrupt or format.ErrUnsupportedVersion, but not both.
 func RequireTypedError(t testing.TB, err error) {
 	t.Helper()
-	require.True(t, errors.Is(err, format.ErrCorrupt) != errors.Is(err, format.ErrUnsupportedVersion), "error is %v", err)
+	require.True(
+		t,
+		errors.Is(err, format.ErrCorrupt) != errors.Is(err, format.ErrUnsupportedVersion),
+		"error is %v",
+		err,
+	)
 }
 
 // ReadGoldenFile returns testdata/name. If SEGUE_WRITE_GOLDEN_FILES is set and the file is absent, it

@@ -22,12 +22,20 @@ type Source interface {
 
 // GetRows returns rows [first, first+count), concatenated. It uses all cores.
 func GetRows(source Source, first uint64, count int) []float32 {
-	return fillVectors(source.Dimension(), count, func(i int, vector []float32) { source.FillRow(first+uint64(i), vector) })
+	return fillVectors(
+		source.Dimension(),
+		count,
+		func(i int, vector []float32) { source.FillRow(first+uint64(i), vector) },
+	)
 }
 
 // GetQueries returns queries [first, first+count) of region Anywhere, concatenated.
 func GetQueries(source Source, first uint64, count int) []float32 {
-	return fillVectors(source.Dimension(), count, func(i int, vector []float32) { source.FillQuery(first+uint64(i), Anywhere, vector) })
+	return fillVectors(
+		source.Dimension(),
+		count,
+		func(i int, vector []float32) { source.FillQuery(first+uint64(i), Anywhere, vector) },
+	)
 }
 
 func fillVectors(dimension, count int, fill func(index int, vector []float32)) []float32 {

@@ -38,7 +38,11 @@ func ReadFile(path string) (Matrix, error) {
 	if err != nil {
 		return Matrix{}, err
 	}
-	reader, err := vectorfile.NewReader(vectorfile.Format(strings.TrimPrefix(filepath.Ext(path), ".")), file, info.Size())
+	reader, err := vectorfile.NewReader(
+		vectorfile.Format(strings.TrimPrefix(filepath.Ext(path), ".")),
+		file,
+		info.Size(),
+	)
 	if err == nil && reader.RowCount == 0 {
 		err = errors.New("no vector")
 	}

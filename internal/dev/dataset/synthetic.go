@@ -70,7 +70,10 @@ func NewSynthetic(config SyntheticConfig) *Synthetic {
 		}
 		return vector
 	}
-	synthetic := &Synthetic{config: config, noise: newNormalVector(noiseTableSize+config.Dimension, noiseNorm*unitDeviation/math.Sqrt2)}
+	synthetic := &Synthetic{
+		config: config,
+		noise:  newNormalVector(noiseTableSize+config.Dimension, noiseNorm*unitDeviation/math.Sqrt2),
+	}
 	totalWeight := 0.0
 	for range clusterCount {
 		next := cluster{center: combineDirections(centerNorm), velocity: combineDirections(1)}
@@ -133,7 +136,14 @@ func (s *Synthetic) fillVector(source *cluster, drift float32, random *randomStr
 		for k := range weights {
 			weights[k] = random.nextNormal() * source.scales[i+k]
 		}
-		addWeighted(vector, source.directions[i], source.directions[i+1], source.directions[i+2], source.directions[i+3], weights)
+		addWeighted(
+			vector,
+			source.directions[i],
+			source.directions[i+1],
+			source.directions[i+2],
+			source.directions[i+3],
+			weights,
+		)
 	}
 }
 

@@ -76,7 +76,10 @@ func (b *balancer) probeBackends(ctx context.Context, listed []Backend) {
 	var backends []*backendState
 	for _, backend := range listed {
 		state := &backendState{Backend: backend, clients: map[net.Conn]struct{}{}}
-		if index := slices.IndexFunc(b.backends, func(known *backendState) bool { return known.Backend == backend }); index >= 0 {
+		if index := slices.IndexFunc(
+			b.backends,
+			func(known *backendState) bool { return known.Backend == backend },
+		); index >= 0 {
 			state = b.backends[index]
 		}
 		backends = append(backends, state)
@@ -107,7 +110,10 @@ func (b *balancer) probeBackend(ctx context.Context, backend *backendState) {
 func (b *balancer) attachClient(client net.Conn, tried []*backendState) *backendState {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	candidates := slices.DeleteFunc(slices.Clone(b.backends), func(backend *backendState) bool { return slices.Contains(tried, backend) })
+	candidates := slices.DeleteFunc(
+		slices.Clone(b.backends),
+		func(backend *backendState) bool { return slices.Contains(tried, backend) },
+	)
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -143,7 +149,11 @@ func (b *balancer) forwardConnection(client net.Conn) {
 }
 
 // joinConnections copies in both directions. When one direction ends, the other has halfCloseTimeout to finish.
-func joinConnections(client, server net.Conn, halfCloseTimeout time.Duration, copyData func(destination, source net.Conn)) {
+func joinConnections(
+	client, server net.Conn,
+	halfCloseTimeout time.Duration,
+	copyData func(destination, source net.Conn),
+) {
 	defer server.Close()
 	copyDirection := func(destination, source net.Conn) {
 		copyData(destination, source)

@@ -48,7 +48,11 @@ func (c Conditions) Validate() error {
 	case !(c.ConnectionMiBPerSecond >= 0):
 		return fmt.Errorf("connection_mib_per_second is %g, expected at least 0", c.ConnectionMiBPerSecond)
 	case !(c.LatencyP50Milliseconds >= 0 && c.LatencyP99Milliseconds >= c.LatencyP50Milliseconds):
-		return fmt.Errorf("latency p50 is %g ms and p99 is %g ms, expected 0 <= p50 <= p99", c.LatencyP50Milliseconds, c.LatencyP99Milliseconds)
+		return fmt.Errorf(
+			"latency p50 is %g ms and p99 is %g ms, expected 0 <= p50 <= p99",
+			c.LatencyP50Milliseconds,
+			c.LatencyP99Milliseconds,
+		)
 	case c.LatencyP50Milliseconds == 0 && c.LatencyP99Milliseconds > 0:
 		return fmt.Errorf("latency p50 is 0, expected a positive value when p99 is %g ms", c.LatencyP99Milliseconds)
 	case !(c.ListingLagSeconds >= 0):

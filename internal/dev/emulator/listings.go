@@ -34,7 +34,10 @@ func (b *laggingBackend) getLag() time.Duration {
 }
 
 // DeleteObject keeps the listing entry of the object.
-func (b *laggingBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+func (b *laggingBackend) DeleteObject(
+	ctx context.Context,
+	input *s3.DeleteObjectInput,
+) (*s3.DeleteObjectOutput, error) {
 	if b.getLag() > 0 {
 		b.recordDeletion(ctx, input)
 	}

@@ -83,7 +83,11 @@ func TestPartitionStallsOneDirectionUntilHealed(t *testing.T) {
 	control := listenOnLoopback(t)
 	go func() { _ = RunRelay(t.Context(), control) }()
 	peer := startEchoServer(t, "p").Addr().String()
-	node := RelayedNode{Address: startEchoServer(t, "n").Addr().String(), AdvertisedAddress: getFreeAddress(t), DialProxyAddress: getFreeAddress(t)}
+	node := RelayedNode{
+		Address:           startEchoServer(t, "n").Addr().String(),
+		AdvertisedAddress: getFreeAddress(t),
+		DialProxyAddress:  getFreeAddress(t),
+	}
 	setPartition := func(partition Partition) {
 		node.Partition = partition
 		require.NoError(t, SetRelayedNodes(t.Context(), control.Addr().String(), []RelayedNode{node}))

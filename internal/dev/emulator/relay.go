@@ -94,7 +94,10 @@ func (r *relay) updateNodes(nodes []RelayedNode) error {
 			if err := r.listen(id, func(client net.Conn) { r.forwardConnection(client, "", id, "") }); err != nil {
 				return err
 			}
-			if err := r.listen(node.DialProxyAddress, func(client net.Conn) { r.serveConnect(client, id) }); err != nil {
+			if err := r.listen(
+				node.DialProxyAddress,
+				func(client net.Conn) { r.serveConnect(client, id) },
+			); err != nil {
 				return err
 			}
 		}

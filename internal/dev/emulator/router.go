@@ -48,13 +48,16 @@ func RunStoreRouter(ctx context.Context, listener net.Listener, storeAddresses [
 		request.Out.URL.Scheme = "http"
 		request.Out.URL.Host = storeAddresses[xxhash.Sum64String(request.In.URL.Path)%uint64(len(storeAddresses))]
 	}}
-	server := &http.Server{ReadHeaderTimeout: controlTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Has("list-type") {
-			router.serveList(writer, request)
-		} else {
-			objects.ServeHTTP(writer, request)
-		}
-	})}
+	server := &http.Server{
+		ReadHeaderTimeout: controlTimeout,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("list-type") {
+				router.serveList(writer, request)
+			} else {
+				objects.ServeHTTP(writer, request)
+			}
+		}),
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

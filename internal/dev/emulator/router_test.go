@@ -18,7 +18,14 @@ func startStoreRouter(t *testing.T, storeAddresses ...string) *objstore.S3 {
 	var router sync.WaitGroup
 	router.Go(func() { assert.NoError(t, RunStoreRouter(t.Context(), listener, storeAddresses)) })
 	t.Cleanup(router.Wait)
-	client, err := objstore.NewS3(objstore.S3Config{Endpoint: "http://" + listener.Addr().String(), Bucket: "test", AccessKey: "access", SecretKey: "secret"})
+	client, err := objstore.NewS3(
+		objstore.S3Config{
+			Endpoint:  "http://" + listener.Addr().String(),
+			Bucket:    "test",
+			AccessKey: "access",
+			SecretKey: "secret",
+		},
+	)
 	require.NoError(t, err)
 	return client
 }
@@ -82,7 +89,11 @@ func TestMergedListPageEndsAtFirstTruncation(t *testing.T) {
 		}
 		return page
 	}
-	assert.Equal(t, newPage(false, "a", "b", "c"), mergeListPages([]listPage{newPage(false, "b"), newPage(false), newPage(false, "a", "c")}))
+	assert.Equal(
+		t,
+		newPage(false, "a", "b", "c"),
+		mergeListPages([]listPage{newPage(false, "b"), newPage(false), newPage(false, "a", "c")}),
+	)
 	assert.Equal(t, newPage(true, "a", "b", "c", "d"),
 		mergeListPages([]listPage{newPage(true, "b", "f"), newPage(true, "a", "d"), newPage(false, "c", "e")}))
 }

@@ -76,7 +76,9 @@ func RunStore(ctx context.Context, config StoreConfig) error {
 		KeepAlive:         true,
 		Quiet:             true,
 		S3Options: []s3api.Option{
-			s3api.WithWrapListener(func(listener net.Listener) net.Listener { return linkListener{listener, &server.link} }),
+			s3api.WithWrapListener(
+				func(listener net.Listener) net.Listener { return linkListener{listener, &server.link} },
+			),
 			s3api.WithRoute(http.MethodGet, StoreControlPath, server.serveStatus),
 			s3api.WithRoute(http.MethodPut, StoreControlPath, server.serveConditions),
 			s3api.WithRoute(http.MethodPut, trapPath, server.traps.serveTrap),

@@ -37,7 +37,13 @@ func startStore(t testing.TB) (client *objstore.S3, endpoint string) {
 }
 
 func startStoreInDirectory(t testing.TB, directory string) (client *objstore.S3, endpoint string) {
-	config := StoreConfig{ListenAddress: getFreeAddress(t), Directory: directory, Bucket: "test", AccessKey: "access", SecretKey: "secret"}
+	config := StoreConfig{
+		ListenAddress: getFreeAddress(t),
+		Directory:     directory,
+		Bucket:        "test",
+		AccessKey:     "access",
+		SecretKey:     "secret",
+	}
 	endpoint = "http://" + config.ListenAddress
 	var connections []net.Conn
 	var mutex sync.Mutex
@@ -53,7 +59,12 @@ func startStoreInDirectory(t testing.TB, directory string) (client *objstore.S3,
 		cancel()
 		require.NoError(t, <-done)
 	})
-	require.Eventually(t, func() bool { return SetStoreConditions(ctx, endpoint, Conditions{}) == nil }, 10*time.Second, 5*time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return SetStoreConditions(ctx, endpoint, Conditions{}) == nil },
+		10*time.Second,
+		5*time.Millisecond,
+	)
 	client, err := objstore.NewS3(objstore.S3Config{
 		Endpoint: endpoint, Bucket: config.Bucket, AccessKey: config.AccessKey, SecretKey: config.SecretKey,
 		Dial: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -79,7 +90,12 @@ func TestConcurrentConditionalPutsHaveOneWinner(t *testing.T) {
 		var writers sync.WaitGroup
 		for writer := range 16 {
 			writers.Go(func() {
-				if _, err := client.Put(t.Context(), "a/key", fmt.Append(nil, round, writer), objstore.PutOptions{IfMatch: etag}); err == nil {
+				if _, err := client.Put(
+					t.Context(),
+					"a/key",
+					fmt.Append(nil, round, writer),
+					objstore.PutOptions{IfMatch: etag},
+				); err == nil {
 					winnerCount.Add(1)
 				} else {
 					assert.ErrorIs(t, err, objstore.ErrPreconditionFailed)
@@ -115,13 +131,28 @@ func TestOnlyALostResponseIsApplied(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, min(status.Counters.ReceivedBytes, status.Counters.SentBytes), uint64(len(body)))
 	status.Counters.ReceivedBytes, status.Counters.SentBytes = 0, 0
-	require.Equal(t, Counters{GetCount: 1, PutCount: 3, ListCount: 1, ErrorCount: 2, LostResponseCount: 1}, status.Counters)
-	require.ErrorContains(t, SetStoreConditions(t.Context(), endpoint, Conditions{ErrorFraction: 2}), "error_fraction is 2")
+	require.Equal(
+		t,
+		Counters{GetCount: 1, PutCount: 3, ListCount: 1, ErrorCount: 2, LostResponseCount: 1},
+		status.Counters,
+	)
+	require.ErrorContains(
+		t,
+		SetStoreConditions(t.Context(), endpoint, Conditions{ErrorFraction: 2}),
+		"error_fraction is 2",
+	)
 }
 
 func TestBandwidthAndLatencyDelayBothDirections(t *testing.T) {
 	client, endpoint := startStore(t)
-	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{MiBPerSecond: 10, LatencyP50Milliseconds: 50, LatencyP99Milliseconds: 50}))
+	require.NoError(
+		t,
+		SetStoreConditions(
+			t.Context(),
+			endpoint,
+			Conditions{MiBPerSecond: 10, LatencyP50Milliseconds: 50, LatencyP99Milliseconds: 50},
+		),
+	)
 	start := time.Now()
 	_, err := client.Put(t.Context(), "key", make([]byte, 2<<20), objstore.PutOptions{})
 	require.NoError(t, err)
@@ -209,7 +240,10 @@ func TestLaggingListingMissesRecentWritesAndDeletions(t *testing.T) {
 		_, err := client.Put(t.Context(), key, []byte(key), objstore.PutOptions{})
 		require.NoError(t, err)
 		if key != "a/new" {
-			require.NoError(t, os.Chtimes(filepath.Join(directory, "test", key), time.Time{}, time.Now().Add(-2*time.Hour)))
+			require.NoError(
+				t,
+				os.Chtimes(filepath.Join(directory, "test", key), time.Time{}, time.Now().Add(-2*time.Hour)),
+			)
 		}
 	}
 	require.NoError(t, SetStoreConditions(t.Context(), endpoint, Conditions{ListingLagSeconds: 3600}))

@@ -20,7 +20,13 @@ func TestTrappedRequestGetsNoResponseAndIsAppliedAsSelected(t *testing.T) {
 		reports := make(chan TrappedRequest, 1)
 		go func() {
 			defer abandonRequest()
-			trap := Trap{Method: http.MethodPut, KeyPattern: "^" + string(action) + "/", Action: action, Hold: 300 * time.Millisecond, Timeout: time.Minute}
+			trap := Trap{
+				Method:     http.MethodPut,
+				KeyPattern: "^" + string(action) + "/",
+				Action:     action,
+				Hold:       300 * time.Millisecond,
+				Timeout:    time.Minute,
+			}
 			report, err := WaitForTrap(ctx, endpoint, trap)
 			assert.NoError(t, err)
 			reports <- report

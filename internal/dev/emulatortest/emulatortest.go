@@ -38,7 +38,12 @@ func startService(t testing.TB, probeURL string, run func(context.Context) error
 		running.Wait()
 	}
 	t.Cleanup(stop)
-	require.Eventually(t, func() bool { return emulator.CallControl(ctx, http.MethodGet, probeURL, nil, nil) == nil }, startTimeout, 10*time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return emulator.CallControl(ctx, http.MethodGet, probeURL, nil, nil) == nil },
+		startTimeout,
+		10*time.Millisecond,
+	)
 	return stop
 }
 
@@ -62,15 +67,33 @@ func StartEtcd(t *testing.T) *Etcd {
 func (e *Etcd) RestartEmpty(t *testing.T) {
 	e.Stop()
 	config := emulator.EtcdConfig{ListenAddress: e.Address, PeerAddress: e.peerAddress, Directory: t.TempDir()}
-	e.Stop = startService(t, "http://"+e.Address+"/health", func(ctx context.Context) error { return emulator.RunEtcd(ctx, config) })
+	e.Stop = startService(
+		t,
+		"http://"+e.Address+"/health",
+		func(ctx context.Context) error { return emulator.RunEtcd(ctx, config) },
+	)
 }
 
 // StartStore returns the location of an empty bucket. A process can run one store at a time.
 func StartStore(t testing.TB) objstore.S3Config {
 	directory := t.TempDir()
-	config := emulator.StoreConfig{Directory: directory, Bucket: "segue", AccessKey: "segue", SecretKey: "store-secret-0123456789"}
+	config := emulator.StoreConfig{
+		Directory: directory,
+		Bucket:    "segue",
+		AccessKey: "segue",
+		SecretKey: "store-secret-0123456789",
+	}
 	config.ListenAddress, _ = reserveAddresses(t)
 	endpoint := "http://" + config.ListenAddress
-	startService(t, endpoint+emulator.StoreControlPath, func(ctx context.Context) error { return emulator.RunStore(ctx, config) })
-	return objstore.S3Config{Endpoint: endpoint, Bucket: config.Bucket, AccessKey: config.AccessKey, SecretKey: config.SecretKey}
+	startService(
+		t,
+		endpoint+emulator.StoreControlPath,
+		func(ctx context.Context) error { return emulator.RunStore(ctx, config) },
+	)
+	return objstore.S3Config{
+		Endpoint:  endpoint,
+		Bucket:    config.Bucket,
+		AccessKey: config.AccessKey,
+		SecretKey: config.SecretKey,
+	}
 }

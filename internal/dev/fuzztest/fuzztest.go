@@ -19,7 +19,12 @@ func LimitAllocation(t testing.TB, inputBytes int) {
 	limit, startBytes := uint64(baseBytes+bytesPerInputByte*inputBytes), readAllocatedBytes()
 	t.Cleanup(func() {
 		if allocatedBytes := readAllocatedBytes() - startBytes; allocatedBytes > limit {
-			t.Errorf("allocated %d bytes for an input of %d bytes, expected at most %d", allocatedBytes, inputBytes, limit)
+			t.Errorf(
+				"allocated %d bytes for an input of %d bytes, expected at most %d",
+				allocatedBytes,
+				inputBytes,
+				limit,
+			)
 		}
 	})
 }

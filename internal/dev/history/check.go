@@ -149,7 +149,13 @@ func (c *collectionChecker) checkOperations(operations []*Operation) {
 	c.checkSnapshots(reads)
 	for _, slot := range c.slots {
 		if result := c.registers[slot].checkLinearizable(); result != porcupine.Ok {
-			c.report.addViolation(RuleWriteOrder, "%s: the search for an order of the writes and reads of slot %d ended with the result %s", c.name, slot, result)
+			c.report.addViolation(
+				RuleWriteOrder,
+				"%s: the search for an order of the writes and reads of slot %d ended with the result %s",
+				c.name,
+				slot,
+				result,
+			)
 		}
 	}
 }
@@ -183,7 +189,14 @@ func (c *collectionChecker) checkAutoID(operation *Operation, put *write, autoID
 		c.addViolation(RuleAutoID, operation, "slot %d has the keys %d and %d", put.row.Slot, put.row.AutoID, autoID)
 	}
 	if version, known := c.autoIDVersions[autoID]; known && version != put.row.Version {
-		c.addViolation(RuleAutoID, operation, "the key %d belongs to the versions %d and %d", autoID, version, put.row.Version)
+		c.addViolation(
+			RuleAutoID,
+			operation,
+			"the key %d belongs to the versions %d and %d",
+			autoID,
+			version,
+			put.row.Version,
+		)
 	}
 	c.autoIDVersions[autoID] = put.row.Version
 }
@@ -200,9 +213,22 @@ func (c *collectionChecker) attributeRows(read *Operation) {
 	for _, row := range read.Rows {
 		switch put := c.puts[row.Version]; {
 		case put == nil || put.row.Slot != row.Slot || put.operation.Call > read.Return:
-			c.addViolation(RuleUnwrittenRow, read, "slot %d has version %d, which no client had sent", row.Slot, row.Version)
+			c.addViolation(
+				RuleUnwrittenRow,
+				read,
+				"slot %d has version %d, which no client had sent",
+				row.Slot,
+				row.Version,
+			)
 		case put.operation.Outcome == Refused:
-			c.addViolation(RuleRefusedWrite, read, "slot %d has version %d, from %s", row.Slot, row.Version, put.operation)
+			c.addViolation(
+				RuleRefusedWrite,
+				read,
+				"slot %d has version %d, from %s",
+				row.Slot,
+				row.Version,
+				put.operation,
+			)
 		default:
 			put.appliedBy = min(put.appliedBy, read.Return)
 			c.checkAutoID(read, put, row.AutoID)
@@ -230,7 +256,15 @@ func (c *collectionChecker) checkRead(read *Operation) {
 			window := register.widenInterval(getInterval(read))
 			put.currentAfter = max(put.currentAfter, window.start)
 			if barrier := register.findBarrier(window.start); barrier != nil && put.appliedBy < barrier.operation.Call {
-				c.addViolation(RuleStaleRow, read, "slot %d has version %d, from %s, which was replaced by %s", row.Slot, row.Version, put.operation, barrier.operation)
+				c.addViolation(
+					RuleStaleRow,
+					read,
+					"slot %d has version %d, from %s, which was replaced by %s",
+					row.Slot,
+					row.Version,
+					put.operation,
+					barrier.operation,
+				)
 			}
 		}
 	}
@@ -262,7 +296,13 @@ func (c *collectionChecker) checkRead(read *Operation) {
 		c.report.ObservationCount++
 		register.absentReads = append(register.absentReads, window)
 		if !mayBeAbsent {
-			c.addViolation(RuleMissingRow, read, "slot %d is absent after %s", slot, register.findBarrier(window.start).operation)
+			c.addViolation(
+				RuleMissingRow,
+				read,
+				"slot %d is absent after %s",
+				slot,
+				register.findBarrier(window.start).operation,
+			)
 		}
 	}
 	if read.Kind == KindCount {
@@ -281,7 +321,14 @@ func (c *collectionChecker) checkDeletedRows(read *Operation) {
 	for _, row := range read.Rows {
 		put, register := c.puts[row.Version], c.registers[row.Slot]
 		if put != nil && register != nil && register.isObservedDeleted(put, getInterval(read).start) {
-			c.addViolation(RuleStaleRow, read, "slot %d has version %d, from %s, which an earlier read found deleted", row.Slot, row.Version, put.operation)
+			c.addViolation(
+				RuleStaleRow,
+				read,
+				"slot %d has version %d, from %s, which an earlier read found deleted",
+				row.Slot,
+				row.Version,
+				put.operation,
+			)
 		}
 	}
 }
@@ -303,7 +350,13 @@ func (c *collectionChecker) checkSnapshots(reads []*Operation) {
 		if first, known := firstScans[key]; !known {
 			firstScans[key] = rows
 		} else if !slices.Equal(first, rows) {
-			c.addViolation(RuleSnapshot, read, "the %d rows differ from the %d rows of another restore", len(rows), len(first))
+			c.addViolation(
+				RuleSnapshot,
+				read,
+				"the %d rows differ from the %d rows of another restore",
+				len(rows),
+				len(first),
+			)
 		}
 	}
 }

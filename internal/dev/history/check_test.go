@@ -153,7 +153,12 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 func TestLivenessNeedsMostRequestsAndMostSeconds(t *testing.T) {
 	buildHistory := func(getWriteOutcome func(second int) Outcome, writesPerSuccess int) (operations []*Operation) {
 		for second := range 20 {
-			operations = append(operations, newScan(second, second), makeBounded(newScan(second, second)), newDelete(second, second, getWriteOutcome(second)))
+			operations = append(
+				operations,
+				newScan(second, second),
+				makeBounded(newScan(second, second)),
+				newDelete(second, second, getWriteOutcome(second)),
+			)
 			for i := 1; i < writesPerSuccess && getWriteOutcome(second) == Succeeded; i++ {
 				operations = append(operations, newDelete(second, second, Succeeded))
 			}
@@ -180,7 +185,8 @@ func findEarliestStart(operations []*Operation, read *Operation) time.Duration {
 				continue
 			}
 			hasPendingWrite = hasPendingWrite || w.Call < start && w.Return >= readStart
-			if w.Return < start && isAppliedBefore(operations, w, start) && (w.Return == start-time.Second || !isAppliedBefore(operations, w, start-time.Second)) {
+			if w.Return < start && isAppliedBefore(operations, w, start) &&
+				(w.Return == start-time.Second || !isAppliedBefore(operations, w, start-time.Second)) {
 				return start
 			}
 		}
@@ -217,7 +223,11 @@ func returnsDeletedRow(operations []*Operation, read *Operation) bool {
 func isLinearizable(operations []*Operation) bool {
 	var steps []porcupine.Operation
 	for _, operation := range operations {
-		next := porcupine.Operation{Input: operation, Call: int64(getInterval(operation).start), Return: int64(operation.Return)}
+		next := porcupine.Operation{
+			Input:  operation,
+			Call:   int64(getInterval(operation).start),
+			Return: int64(operation.Return),
+		}
 		if operation.IsRead() {
 			if returnsDeletedRow(operations, operation) {
 				return false

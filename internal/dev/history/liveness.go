@@ -73,9 +73,21 @@ func checkLiveness(report *Report, operations []*Operation) {
 	}
 	for _, class := range Classes {
 		if counts := report.Classes[class]; 2*counts.SucceededCount <= counts.GetTotal() {
-			report.addViolation(RuleLiveness, "%d of %d %s succeeded, expected more than half", counts.SucceededCount, counts.GetTotal(), class)
+			report.addViolation(
+				RuleLiveness,
+				"%d of %d %s succeeded, expected more than half",
+				counts.SucceededCount,
+				counts.GetTotal(),
+				class,
+			)
 		} else if secondCount := int((end - start) / time.Second); start < end && 2*len(counts.activeSeconds) < secondCount {
-			report.addViolation(RuleLiveness, "%s succeeded in %d of %d seconds, expected at least half", class, len(counts.activeSeconds), secondCount)
+			report.addViolation(
+				RuleLiveness,
+				"%s succeeded in %d of %d seconds, expected at least half",
+				class,
+				len(counts.activeSeconds),
+				secondCount,
+			)
 		}
 	}
 }

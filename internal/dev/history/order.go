@@ -34,7 +34,14 @@ func (c *collectionChecker) checkOrderedSlot(read *Operation, slot, version int6
 			return
 		}
 		if w.operation.Outcome == Succeeded && w.operation.Return < window.start {
-			c.addViolation(RuleCallOrder, read, "slot %d has version %d (0 is absent) after %s", slot, version, w.operation)
+			c.addViolation(
+				RuleCallOrder,
+				read,
+				"slot %d has version %d (0 is absent) after %s",
+				slot,
+				version,
+				w.operation,
+			)
 			return
 		}
 	}

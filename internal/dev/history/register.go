@@ -55,9 +55,18 @@ func (r *register) buildIndex() {
 		} else {
 			maxPut = max(maxPut, w.appliedBy)
 		}
-		r.maxPutAppliedBy, r.maxDeleteAppliedBy = append(r.maxPutAppliedBy, maxPut), append(r.maxDeleteAppliedBy, maxDelete)
+		r.maxPutAppliedBy, r.maxDeleteAppliedBy = append(
+			r.maxPutAppliedBy,
+			maxPut,
+		), append(
+			r.maxDeleteAppliedBy,
+			maxDelete,
+		)
 	}
-	r.byApplication = slices.SortedFunc(slices.Values(r.writes), func(a, b *write) int { return cmp.Compare(a.appliedBy, b.appliedBy) })
+	r.byApplication = slices.SortedFunc(
+		slices.Values(r.writes),
+		func(a, b *write) int { return cmp.Compare(a.appliedBy, b.appliedBy) },
+	)
 	var latest *write
 	for _, w := range r.byApplication {
 		if latest == nil || w.operation.Call > latest.operation.Call {
@@ -94,7 +103,10 @@ func (r *register) isObservedDeleted(put *write, start time.Duration) bool {
 			break
 		}
 	}
-	return slices.ContainsFunc(r.absentReads, func(read interval) bool { return read.start > put.appliedBy && read.end < end })
+	return slices.ContainsFunc(
+		r.absentReads,
+		func(read interval) bool { return read.start > put.appliedBy && read.end < end },
+	)
 }
 
 // findBarrier returns the last-called write that was applied before start, or nil. It has replaced
@@ -162,7 +174,10 @@ func applyStep(current, input, _ any) (bool, any) {
 func (r *register) checkLinearizable() porcupine.CheckResult {
 	var operations []porcupine.Operation
 	addStep := func(kind stepKind, version int64, start, end time.Duration) {
-		operations = append(operations, porcupine.Operation{Input: step{kind, version}, Call: int64(start), Return: int64(end)})
+		operations = append(
+			operations,
+			porcupine.Operation{Input: step{kind, version}, Call: int64(start), Return: int64(end)},
+		)
 	}
 	for _, w := range r.writes {
 		switch {
@@ -179,7 +194,10 @@ func (r *register) checkLinearizable() porcupine.CheckResult {
 		}
 	}
 	// An absent read is implied by one whose interval it contains.
-	slices.SortFunc(r.absentReads, func(a, b interval) int { return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(b.start, a.start)) })
+	slices.SortFunc(
+		r.absentReads,
+		func(a, b interval) int { return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(b.start, a.start)) },
+	)
 	var reads []interval
 	for _, read := range r.absentReads {
 		if len(reads) == 0 || read.start > reads[len(reads)-1].start {
@@ -200,7 +218,10 @@ func mergeAbsentReads(reads []interval, steps []porcupine.Operation) (merged []i
 	for i, read := range reads {
 		if len(merged) > 0 && i+1 < len(reads) {
 			start, end := int64(merged[len(merged)-1].start), int64(reads[i+1].end)
-			if !slices.ContainsFunc(steps, func(step porcupine.Operation) bool { return step.Call <= end && step.Return >= start }) {
+			if !slices.ContainsFunc(
+				steps,
+				func(step porcupine.Operation) bool { return step.Call <= end && step.Return >= start },
+			) {
 				continue
 			}
 		}

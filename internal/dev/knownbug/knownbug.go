@@ -9,7 +9,10 @@ import "testing"
 func ExpectFailure(t testing.TB, bugID string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("%s did not occur: assert the correct result, and remove the bug from README.md or docs/clients.md", bugID)
+		t.Fatalf(
+			"%s did not occur: assert the correct result, and remove the bug from README.md or docs/clients.md",
+			bugID,
+		)
 	}
 	t.Logf("XFAIL %s: %v", bugID, violation)
 }

@@ -59,11 +59,27 @@ func Create(directory string, config Config) (*Cluster, error) {
 	newService := func(name string, portOffset int) *Node {
 		return &Node{ID: name, Role: name, Address: formatAddress(config.BasePort + portOffset)}
 	}
-	store, etcd, balancer := newService(ServiceStore, storePort), newService(ServiceEtcd, etcdPort), newService(ServiceBalancer, balancerPort)
+	store, etcd, balancer := newService(
+		ServiceStore,
+		storePort,
+	), newService(
+		ServiceEtcd,
+		etcdPort,
+	), newService(
+		ServiceBalancer,
+		balancerPort,
+	)
 	state := &State{
-		Endpoint: balancer.Address, Etcd: etcd.Address, Config: config,
-		ObjectStore: ObjectStore{Endpoint: "http://" + store.Address, Bucket: "segue", AccessKey: "segue", SecretKey: rand.Text()},
-		Services:    []*Node{store, etcd, balancer, newService(ServiceRelay, relayPort)},
+		Endpoint: balancer.Address,
+		Etcd:     etcd.Address,
+		Config:   config,
+		ObjectStore: ObjectStore{
+			Endpoint:  "http://" + store.Address,
+			Bucket:    "segue",
+			AccessKey: "segue",
+			SecretKey: rand.Text(),
+		},
+		Services: []*Node{store, etcd, balancer, newService(ServiceRelay, relayPort)},
 	}
 	if err := state.useExternalServices(config.External); err != nil {
 		return nil, err
@@ -113,7 +129,10 @@ func (c *Cluster) Up(ctx context.Context) error {
 				return nil, err
 			}
 		}
-		return slices.DeleteFunc(slices.Clone(state.Services), func(service *Node) bool { return service.ID == ServiceRelay }), nil
+		return slices.DeleteFunc(
+			slices.Clone(state.Services),
+			func(service *Node) bool { return service.ID == ServiceRelay },
+		), nil
 	})
 	if err != nil {
 		return err
@@ -259,5 +278,9 @@ func (c *Cluster) Destroy() error {
 	if err := c.Down(); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(c.GetDataDirectory("")), os.RemoveAll(c.GetSecretsDirectory()), os.Remove(filepath.Join(c.directory, StateFileName)))
+	return errors.Join(
+		os.RemoveAll(c.GetDataDirectory("")),
+		os.RemoveAll(c.GetSecretsDirectory()),
+		os.Remove(filepath.Join(c.directory, StateFileName)),
+	)
 }

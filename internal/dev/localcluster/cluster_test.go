@@ -63,7 +63,10 @@ func TestConcurrentHandlesLoseNoUpdate(t *testing.T) {
 
 func TestRefusedStartReportsTheMessageAndChangesNothing(t *testing.T) {
 	binDirectory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(binDirectory, "segue-gen1"), []byte("#!/bin/sh\necho refused $1\nexit 78\n"), 0o755))
+	require.NoError(
+		t,
+		os.WriteFile(filepath.Join(binDirectory, "segue-gen1"), []byte("#!/bin/sh\necho refused $1\nexit 78\n"), 0o755),
+	)
 	cluster := createCluster(t, Config{BinDirectory: binDirectory})
 	before, err := cluster.ReadState()
 	require.NoError(t, err)
@@ -73,7 +76,11 @@ func TestRefusedStartReportsTheMessageAndChangesNothing(t *testing.T) {
 	require.Equal(t, ExitError{NodeID: "query-1", ExitCode: 78, Output: "refused query"}, *exit)
 	_, err = cluster.AddNode(t.Context(), RoleIndex, NodeOptions{})
 	require.ErrorAs(t, err, &exit)
-	require.ErrorContains(t, cluster.RestartNode(t.Context(), "stream-1", NodeOptions{Generation: OldGeneration}), `no role "stream"`)
+	require.ErrorContains(
+		t,
+		cluster.RestartNode(t.Context(), "stream-1", NodeOptions{Generation: OldGeneration}),
+		`no role "stream"`,
+	)
 	require.ErrorContains(t, cluster.WipeNode(ServiceStore), "cannot be wiped")
 	require.ErrorIs(t, cluster.KillNode(t.Context(), "query-9"), ErrUnknownNode)
 

@@ -143,7 +143,11 @@ func (c *Config) validate() error {
 		nodeCount += count
 	}
 	if c.ReplicaCount < 1 || c.ReplicaCount > c.QueryNodeCount {
-		return fmt.Errorf("the replica count is %d, expected 1 to %d (the number of query nodes)", c.ReplicaCount, c.QueryNodeCount)
+		return fmt.Errorf(
+			"the replica count is %d, expected 1 to %d (the number of query nodes)",
+			c.ReplicaCount,
+			c.QueryNodeCount,
+		)
 	}
 	if maxBasePort := 65536 - getPortCount(nodeCount); c.BasePort < 1024 || c.BasePort > maxBasePort {
 		return fmt.Errorf("the base port is %d, expected 1024 to %d", c.BasePort, maxBasePort)

@@ -48,7 +48,13 @@ func (c *Cluster) buildServiceCommand(state *State, service *Node) []string {
 		return append(command, "--dir", c.GetDataDirectory(service.ID), "--bucket", store.Bucket,
 			"--access-key", store.AccessKey, "--secret-key", store.SecretKey, "--conditions", string(conditions))
 	case ServiceEtcd:
-		return append(command, "--dir", c.GetDataDirectory(service.ID), "--peer-listen", formatAddress(state.Config.BasePort+etcdPeerPort))
+		return append(
+			command,
+			"--dir",
+			c.GetDataDirectory(service.ID),
+			"--peer-listen",
+			formatAddress(state.Config.BasePort+etcdPeerPort),
+		)
 	case ServiceBalancer:
 		return append(command, "--dir", c.directory)
 	}
@@ -58,10 +64,24 @@ func (c *Cluster) buildServiceCommand(state *State, service *Node) []string {
 func (c *Cluster) buildServerCommand(state *State, node *Node) (command, environment []string) {
 	config, store := &state.Config, state.ObjectStore
 	command = []string{
-		config.getRelease(node.Generation).binary, node.Role,
-		"--id", node.ID, "--listen", node.Address, "--http-listen", node.HTTPAddress, "--cache-dir", c.GetDataDirectory(node.ID),
-		"--etcd", state.Etcd, "--s3-endpoint", store.Endpoint, "--s3-bucket", store.Bucket,
-		"--s3-access-key", store.AccessKey,
+		config.getRelease(node.Generation).binary,
+		node.Role,
+		"--id",
+		node.ID,
+		"--listen",
+		node.Address,
+		"--http-listen",
+		node.HTTPAddress,
+		"--cache-dir",
+		c.GetDataDirectory(node.ID),
+		"--etcd",
+		state.Etcd,
+		"--s3-endpoint",
+		store.Endpoint,
+		"--s3-bucket",
+		store.Bucket,
+		"--s3-access-key",
+		store.AccessKey,
 	}
 	environment = []string{"GOMAXPROCS=" + strconv.Itoa(config.getCoreCount(node.Role))}
 	if state.HasExternalStore() {
@@ -86,7 +106,13 @@ func (c *Cluster) buildServerCommand(state *State, node *Node) (command, environ
 		command = append(command, "--advertise-address", formatAddress(node.FirstPort+advertisedPort))
 		environment = append(environment, "SEGUE_DIAL_PROXY="+formatAddress(node.FirstPort+dialProxyPort))
 	}
-	return slices.Concat(command, config.ServerFlags[AllRoles], config.ServerFlags[node.Role]), append(environment, config.Environment...)
+	return slices.Concat(
+			command,
+			config.ServerFlags[AllRoles],
+			config.ServerFlags[node.Role],
+		), append(
+			environment,
+			config.Environment...)
 }
 
 // launchLocked starts the node's process in its own session, unless it is running.
@@ -200,7 +226,13 @@ func (c *Cluster) waitForNodes(ctx context.Context, nodes []*Node) error {
 		if probeErr == nil {
 			nodes = nodes[1:]
 		} else if err := syncutil.SleepOrError(ctx, 20*time.Millisecond); err != nil {
-			return fmt.Errorf("%s is not ready (%s; see %s): %w", nodes[0].ID, probeErr.Error(), c.GetLogPath(nodes[0].ID), err)
+			return fmt.Errorf(
+				"%s is not ready (%s; see %s): %w",
+				nodes[0].ID,
+				probeErr.Error(),
+				c.GetLogPath(nodes[0].ID),
+				err,
+			)
 		}
 	}
 	return nil

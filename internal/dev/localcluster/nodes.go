@@ -147,7 +147,10 @@ func (c *Cluster) RestartNode(ctx context.Context, id string, options NodeOption
 			return err
 		}
 		defer func() {
-			if restarted, _ := c.GetNode(id); restarted != nil && restarted.IsRunning() && c.drainAndStop(ctx, substitute) == nil {
+			if restarted, _ := c.GetNode(
+				id,
+			); restarted != nil && restarted.IsRunning() &&
+				c.drainAndStop(ctx, substitute) == nil {
 				_ = c.RemoveNode(ctx, substitute)
 			}
 		}()

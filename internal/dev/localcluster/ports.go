@@ -74,5 +74,10 @@ func ReservePorts(nodeCount int) (basePort int, release func(), err error) {
 		}
 		release()
 	}
-	return 0, nil, fmt.Errorf("no free port range for %d nodes between %d and %d", nodeCount, firstPort, firstPort+totalBlockCount*blockSize)
+	return 0, nil, fmt.Errorf(
+		"no free port range for %d nodes between %d and %d",
+		nodeCount,
+		firstPort,
+		firstPort+totalBlockCount*blockSize,
+	)
 }

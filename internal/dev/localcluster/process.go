@@ -114,5 +114,8 @@ func (p Process) GetUsage() (Usage, bool) {
 		return value
 	}
 	const tick = 10 * time.Millisecond
-	return Usage{time.Duration(getField(statUserTicks)+getField(statSystemTicks)) * tick, getField(statRSSPages) * int64(os.Getpagesize())}, true
+	return Usage{
+		time.Duration(getField(statUserTicks)+getField(statSystemTicks)) * tick,
+		getField(statRSSPages) * int64(os.Getpagesize()),
+	}, true
 }

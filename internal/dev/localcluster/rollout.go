@@ -70,9 +70,16 @@ func (c *Cluster) newRollout(previousGeneration, generation uint32, options Upgr
 	}
 	client, err := c.DialAdmin()
 	return &rollout{
-		cluster: c, client: client, options: options,
-		generation: generation, previousGeneration: previousGeneration, roles: state.Config.getRelease(generation).roles,
-		terminated: map[Process]bool{}, restartTimes: map[string]time.Time{}, downSince: map[string]time.Time{}, failureCount: map[string]int{},
+		cluster:            c,
+		client:             client,
+		options:            options,
+		generation:         generation,
+		previousGeneration: previousGeneration,
+		roles:              state.Config.getRelease(generation).roles,
+		terminated:         map[Process]bool{},
+		restartTimes:       map[string]time.Time{},
+		downSince:          map[string]time.Time{},
+		failureCount:       map[string]int{},
 	}, err
 }
 
@@ -163,7 +170,11 @@ func (r *rollout) restartExitedNodes(state *State) error {
 		return nil
 	})
 	if count := len(launchedIDs); count > maxListedNodeCount {
-		r.reportProgress("restarted %s and %d more", strings.Join(launchedIDs[:maxListedNodeCount], ", "), count-maxListedNodeCount)
+		r.reportProgress(
+			"restarted %s and %d more",
+			strings.Join(launchedIDs[:maxListedNodeCount], ", "),
+			count-maxListedNodeCount,
+		)
 	} else if count > 0 {
 		r.reportProgress("restarted %s", strings.Join(launchedIDs, ", "))
 	}
@@ -245,7 +256,8 @@ func (r *rollout) checkNewNodesReady(ctx context.Context, state *State, status *
 		return err.Error(), nil
 	}
 	for _, node := range state.Nodes {
-		if node.Generation == r.generation && !node.Stopped && !node.Temporary && (!node.IsRunning() || !findRegistration(status, node).GetReady()) {
+		if node.Generation == r.generation && !node.Stopped && !node.Temporary &&
+			(!node.IsRunning() || !findRegistration(status, node).GetReady()) {
 			return node.ID + " is not ready", nil
 		}
 	}
@@ -283,13 +295,18 @@ func (r *rollout) cancelStaleDrains(ctx context.Context, state *State, status *s
 }
 
 // drainNodes requests the missing permits, and sends SIGTERM to each node that has one.
-func (r *rollout) drainNodes(ctx context.Context, nodes []*Node, status *seguepb.ClusterStatus) (blocker string, err error) {
+func (r *rollout) drainNodes(
+	ctx context.Context,
+	nodes []*Node,
+	status *seguepb.ClusterStatus,
+) (blocker string, err error) {
 	if len(nodes) == 0 {
 		return "", nil
 	}
 	maps.DeleteFunc(r.restartTimes, func(id string, startTime time.Time) bool {
 		restarted := admin.FindNode(status, id)
-		return time.Since(startTime) > maxRestartDuration || restarted.GetRegistration().GetGeneration() == r.generation && restarted.GetReady()
+		return time.Since(startTime) > maxRestartDuration ||
+			restarted.GetRegistration().GetGeneration() == r.generation && restarted.GetReady()
 	})
 	var unrequested []string
 	for _, node := range nodes {
@@ -345,7 +362,11 @@ func (r *rollout) checkReplicated(ctx context.Context, state *State, status *seg
 	}
 	for _, node := range status.GetNodes() {
 		if registration := node.GetRegistration(); registration.GetGeneration() != r.generation {
-			return fmt.Sprintf("%s is registered on generation %d", registration.GetId(), registration.GetGeneration()), nil
+			return fmt.Sprintf(
+				"%s is registered on generation %d",
+				registration.GetId(),
+				registration.GetGeneration(),
+			), nil
 		}
 	}
 	enoughQueryNodes := countActive(state, RoleQuery) >= state.Config.ReplicaCount

@@ -59,7 +59,12 @@ func (o ObjectStore) Connect() (*objstore.S3, error) {
 		return nil, err
 	}
 	return objstore.NewS3(objstore.S3Config{
-		Endpoint: o.Endpoint, Bucket: o.Bucket, Region: o.Region, AccessKey: o.AccessKey, SecretKey: o.SecretKey, TLS: tlsConfig,
+		Endpoint:  o.Endpoint,
+		Bucket:    o.Bucket,
+		Region:    o.Region,
+		AccessKey: o.AccessKey,
+		SecretKey: o.SecretKey,
+		TLS:       tlsConfig,
 	})
 }
 
@@ -108,7 +113,12 @@ func (s *State) FindNode(id string) (*Node, error) {
 
 // addNode appends a node with the lowest free number and ports.
 func (s *State) addNode(role string, generation uint32) *Node {
-	node := &Node{Role: role, Generation: generation, Relayed: s.Config.Relayed, FirstPort: s.Config.BasePort + firstNodePort}
+	node := &Node{
+		Role:       role,
+		Generation: generation,
+		Relayed:    s.Config.Relayed,
+		FirstPort:  s.Config.BasePort + firstNodePort,
+	}
 	for number := 1; node.ID == "" || slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other.ID == node.ID }); number++ {
 		node.ID = fmt.Sprintf("%s-%d", role, number)
 	}

@@ -93,7 +93,12 @@ func (r *rollout) reopenGate(ctx context.Context, _ *State, status *seguepb.Clus
 	case status == nil:
 		return noCoordinator, nil
 	case !status.GetRollbackAllowed():
-		return "", fmt.Errorf("rollback is %w: the gate is %s at generation %d", admin.ErrRefused, status.GetGate(), status.GetWriteGeneration())
+		return "", fmt.Errorf(
+			"rollback is %w: the gate is %s at generation %d",
+			admin.ErrRefused,
+			status.GetGate(),
+			status.GetWriteGeneration(),
+		)
 	case status.GetGate() == "open" || status.GetGate() == "committed":
 		// A gate that is committed and allows a rollback is that of the previous upgrade.
 		return "", nil
@@ -114,7 +119,11 @@ func (r *rollout) finalizeGate(ctx context.Context, _ *State, _ *seguepb.Cluster
 	return "", nil
 }
 
-func (r *rollout) checkConverted(_ context.Context, _ *State, status *seguepb.ClusterStatus) (blocker string, err error) {
+func (r *rollout) checkConverted(
+	_ context.Context,
+	_ *State,
+	status *seguepb.ClusterStatus,
+) (blocker string, err error) {
 	storage := status.GetStorage()
 	switch {
 	case status == nil:
@@ -126,7 +135,11 @@ func (r *rollout) checkConverted(_ context.Context, _ *State, status *seguepb.Cl
 	case status.GetConversionPaused():
 		return "conversion is paused", nil
 	}
-	progress := fmt.Sprintf("conversion: %d MiB left at %d MiB/s", storage.GetConversionRemainingBytes()>>20, storage.GetConversionBytesPerSecond()>>20)
+	progress := fmt.Sprintf(
+		"conversion: %d MiB left at %d MiB/s",
+		storage.GetConversionRemainingBytes()>>20,
+		storage.GetConversionBytesPerSecond()>>20,
+	)
 	if storage.GetConversionRemainingBytes() == 0 {
 		progress = "log trimming and garbage collection of the old files"
 	}

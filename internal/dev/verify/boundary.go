@@ -26,7 +26,13 @@ const (
 	oldNodeExitTimeout = 20 * time.Second
 )
 
-var oldRoles = []string{localcluster.RoleQuery, localcluster.RoleData, localcluster.RoleProxy, localcluster.RoleCoordinator, localcluster.RoleIndex}
+var oldRoles = []string{
+	localcluster.RoleQuery,
+	localcluster.RoleData,
+	localcluster.RoleProxy,
+	localcluster.RoleCoordinator,
+	localcluster.RoleIndex,
+}
 
 // getStatus also checks the gate: it stays open until finalize is requested, and committed forever.
 func (r *run) getStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
@@ -40,7 +46,12 @@ func (r *run) getStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
 	// No fault of a run damages a stored object.
 	for _, damage := range status.GetDamages() {
 		if damage.GetBlocking() {
-			r.addViolation(history.RuleBucket, "the status reports %s as damaged: %s", damage.GetKey(), damage.GetProblem())
+			r.addViolation(
+				history.RuleBucket,
+				"the status reports %s as damaged: %s",
+				damage.GetKey(),
+				damage.GetProblem(),
+			)
 		}
 	}
 	// A cluster that generation 1 created reports its own generation as the write generation.
@@ -49,7 +60,13 @@ func (r *run) getStatus(ctx context.Context) (*seguepb.ClusterStatus, error) {
 	case !r.finalizeRequested.Load() && (isCommitted || status.GetGate() != gateOpen):
 		r.addViolation(history.RuleRollback, "the gate is %s before any finalize request", status.GetGate())
 	case isCommitted == status.GetRollbackAllowed() || isCommitted != (status.GetGate() == gateCommitted):
-		r.addViolation(history.RuleRollback, "the gate is %s at generation %d with rollback_allowed=%t", status.GetGate(), status.GetWriteGeneration(), status.GetRollbackAllowed())
+		r.addViolation(
+			history.RuleRollback,
+			"the gate is %s at generation %d with rollback_allowed=%t",
+			status.GetGate(),
+			status.GetWriteGeneration(),
+			status.GetRollbackAllowed(),
+		)
 	case wasCommitted && !isCommitted:
 		r.addViolation(history.RuleRollback, "the gate is %s after it was committed", status.GetGate())
 	case isCommitted && !r.committed.Swap(true):
@@ -63,15 +80,23 @@ func (r *run) watchGate(ctx context.Context) {
 	for syncutil.Sleep(ctx, 500*time.Millisecond) {
 		var newFile string
 		if !r.committed.Load() {
-			_ = filepath.WalkDir(r.cluster.GetDataDirectory(localcluster.ServiceStore), func(path string, _ fs.DirEntry, _ error) error {
-				if strings.HasSuffix(path, ".parquet") {
-					newFile = path
-				}
-				return nil
-			})
+			_ = filepath.WalkDir(
+				r.cluster.GetDataDirectory(localcluster.ServiceStore),
+				func(path string, _ fs.DirEntry, _ error) error {
+					if strings.HasSuffix(path, ".parquet") {
+						newFile = path
+					}
+					return nil
+				},
+			)
 		}
 		if status, err := r.getStatus(ctx); err == nil && newFile != "" && status.GetRollbackAllowed() {
-			r.addViolation(history.RuleRollback, "%s exists, but the gate is %s and allows a rollback", newFile, status.GetGate())
+			r.addViolation(
+				history.RuleRollback,
+				"%s exists, but the gate is %s and allows a rollback",
+				newFile,
+				status.GetGate(),
+			)
 			return
 		}
 	}
@@ -104,7 +129,13 @@ func (r *run) commitGate(ctx context.Context) error {
 // crossBoundary commits the gate after one of several races with the finalize request.
 func (r *run) crossBoundary(ctx context.Context, random *rand.Rand) error {
 	r.addEvent("stage: finalize")
-	race := drawElement(random, r.joinDuringFinalize, r.wakeAfterFinalize, r.rollBackDuringFinalize, r.crashDuringFinalize)
+	race := drawElement(
+		random,
+		r.joinDuringFinalize,
+		r.wakeAfterFinalize,
+		r.rollBackDuringFinalize,
+		r.crashDuringFinalize,
+	)
 	if err := race(ctx, random); err != nil {
 		return err
 	}
@@ -120,7 +151,12 @@ func (r *run) addOldNode(ctx context.Context, role string) (id string, err error
 		r.addEvent("an old %s node was refused", role)
 		// The check of the lower bound also refuses an old binary, and would mask a defect of the gate.
 		if !strings.Contains(exit.Output, "the cluster has committed to generation") {
-			r.addViolation(history.RuleRollback, "the refusal of an old %s node does not name the commit: %v", role, exit)
+			r.addViolation(
+				history.RuleRollback,
+				"the refusal of an old %s node does not name the commit: %v",
+				role,
+				exit,
+			)
 		}
 		return "", nil
 	} else if err != nil {
@@ -191,7 +227,13 @@ func (r *run) wakeAfterFinalize(ctx context.Context, random *rand.Rand) error {
 		return nil
 	})
 	if err != nil {
-		r.addViolation(history.RuleRollback, "the old node %s did not exit with status %d after the commit: %v", id, refusedExitCode, err)
+		r.addViolation(
+			history.RuleRollback,
+			"the old node %s did not exit with status %d after the commit: %v",
+			id,
+			refusedExitCode,
+			err,
+		)
 	}
 	return r.cluster.RemoveNode(ctx, id)
 }
@@ -238,7 +280,11 @@ func (r *run) checkOldBinaryRefused(ctx context.Context, random *rand.Rand) erro
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if _, err := r.admin.CancelUpgrade(ctx); !errors.Is(err, admin.ErrRefused) {
-		r.addViolation(history.RuleRollback, "cancelling the upgrade after the commit returned %v, expected a refusal", err)
+		r.addViolation(
+			history.RuleRollback,
+			"cancelling the upgrade after the commit returned %v, expected a refusal",
+			err,
+		)
 	}
 	return nil
 }

@@ -22,8 +22,12 @@ func (c *client) createCollection(ctx context.Context, t table, shardCount int) 
 		return err
 	}
 	_, err = callMethod(ctx, c, nil, milvuspb.MilvusServiceClient.CreateIndex, &milvuspb.CreateIndexRequest{
-		CollectionName: t.name, FieldName: vectorField,
-		ExtraParams: []*commonpb.KeyValuePair{{Key: "index_type", Value: "AUTOINDEX"}, {Key: "metric_type", Value: "L2"}},
+		CollectionName: t.name,
+		FieldName:      vectorField,
+		ExtraParams: []*commonpb.KeyValuePair{
+			{Key: "index_type", Value: "AUTOINDEX"},
+			{Key: "metric_type", Value: "L2"},
+		},
 	})
 	return err
 }

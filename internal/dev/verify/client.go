@@ -63,7 +63,11 @@ func dialClient(config clientConfig, options ...grpc.DialOption) (*client, error
 		transport = credentials.NewTLS(config.tls)
 	}
 	reconnection := grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, MaxDelay: 250 * time.Millisecond},
+		Backoff: backoff.Config{
+			BaseDelay:  50 * time.Millisecond,
+			Multiplier: 1.6,
+			MaxDelay:   250 * time.Millisecond,
+		},
 		MinConnectTimeout: requestTimeout,
 	}
 	options = append(options,
@@ -125,8 +129,12 @@ func isRefusal(err error) bool {
 
 // callMethod calls method, a method expression of the service's client. It appends the endpoint to
 // operation.Detail, unless operation is nil.
-func callMethod[Request, Response any](ctx context.Context, c *client, operation *history.Operation,
-	method func(milvuspb.MilvusServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+func callMethod[Request, Response any](
+	ctx context.Context,
+	c *client,
+	operation *history.Operation,
+	method func(milvuspb.MilvusServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, getRequestTimeout(operation))
 	defer cancel()
@@ -140,7 +148,13 @@ func callMethod[Request, Response any](ctx context.Context, c *client, operation
 	}
 	var trailer metadata.MD
 	var server peer.Peer
-	response, err := method(milvuspb.NewMilvusServiceClient(connection), ctx, request, grpc.Trailer(&trailer), grpc.Peer(&server))
+	response, err := method(
+		milvuspb.NewMilvusServiceClient(connection),
+		ctx,
+		request,
+		grpc.Trailer(&trailer),
+		grpc.Peer(&server),
+	)
 	// A broken connection is UNAVAILABLE too, but it has a peer and no trailer.
 	if status.Code(err) == codes.Unavailable && (len(trailer) > 0 || server.Addr == nil) {
 		return response, refusalError{err}

@@ -58,12 +58,20 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	if logCount := 1 + random.IntN(4); config.LogCount == 0 {
 		config.LogCount = logCount
 	}
-	flags := append(drawCoordinatorFlags(random, r.config.getScale()), config.ServerFlags[localcluster.RoleCoordinator]...)
+	flags := append(
+		drawCoordinatorFlags(random, r.config.getScale()),
+		config.ServerFlags[localcluster.RoleCoordinator]...)
 	config.ServerFlags = map[string][]string{}
 	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
 	config.ServerFlags[localcluster.RoleCoordinator] = flags
 	config.Environment = append([]string{"GOMAXPROCS=2"}, config.Environment...)
-	r.addEvent("seed %d: generation %d, %d logs, coordinator flags %v", r.config.Seed, config.Generation, config.LogCount, flags)
+	r.addEvent(
+		"seed %d: generation %d, %d logs, coordinator flags %v",
+		r.config.Seed,
+		config.Generation,
+		config.LogCount,
+		flags,
+	)
 
 	releasePorts := func() {}
 	if config.BasePort == 0 {
@@ -100,7 +108,10 @@ func (r *run) listNodes(roles ...string) []*localcluster.Node {
 		r.addEvent("read the cluster's state: %v", err)
 		return nil
 	}
-	return slices.DeleteFunc(state.Nodes, func(node *localcluster.Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+	return slices.DeleteFunc(
+		state.Nodes,
+		func(node *localcluster.Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) },
+	)
 }
 
 // launchNode starts a node unless it is running. A concurrent rollout may have removed it.
@@ -257,7 +268,12 @@ func (r *run) checkBucket(ctx context.Context) {
 			return err
 		}
 		if len(result.Problems) > 0 {
-			r.addViolation(history.RuleBucket, "%d objects are missing or corrupt, such as %+v", len(result.Problems), result.Problems[0])
+			r.addViolation(
+				history.RuleBucket,
+				"%d objects are missing or corrupt, such as %+v",
+				len(result.Problems),
+				result.Problems[0],
+			)
 			return nil
 		}
 		if keys := result.UnreferencedKeys; len(keys) > 0 {

@@ -63,7 +63,13 @@ func corruptFiles(directory string, random *rand.Rand) {
 
 // injectFullDisk makes the file writes of running nodes fail after their first bytes.
 func (r *run) injectFullDisk(ctx context.Context, random *rand.Rand) {
-	nodes := r.drawNodes(random, localcluster.RoleQuery, localcluster.RoleData, localcluster.RoleStream, localcluster.RoleIndex)
+	nodes := r.drawNodes(
+		random,
+		localcluster.RoleQuery,
+		localcluster.RoleData,
+		localcluster.RoleStream,
+		localcluster.RoleIndex,
+	)
 	duration, limitBytes := 2*time.Second+drawFaultDuration(random), drawElement[uint64](random, 0, 4096)
 	r.addEvent("limit the files of %v to %d bytes for %s", getIDs(nodes), limitBytes, duration)
 	for _, node := range nodes {

@@ -58,8 +58,15 @@ func (r *run) injectFaults(ctx context.Context, random *rand.Rand) {
 	var group sync.WaitGroup
 	var delay time.Duration
 	for count := drawElement(random, 1, 2, 2, 3); count > 0 && len(candidates) > 0; count-- {
-		selected, faultRandom, startDelay := drawElement(random, candidates...), rand.New(rand.NewPCG(random.Uint64(), 0)), delay
-		candidates = slices.DeleteFunc(candidates, func(candidate fault) bool { return candidate.name == selected.name })
+		selected, faultRandom, startDelay := drawElement(
+			random,
+			candidates...), rand.New(
+			rand.NewPCG(random.Uint64(), 0),
+		), delay
+		candidates = slices.DeleteFunc(
+			candidates,
+			func(candidate fault) bool { return candidate.name == selected.name },
+		)
 		delay += drawDuration(random, 0, 1500*time.Millisecond)
 		r.faultCount.Add(1)
 		group.Go(func() {
@@ -91,7 +98,8 @@ func (r *run) drawNodes(random *rand.Rand, roles ...string) []*localcluster.Node
 	nodes := r.listNodes(roles...)
 	var presentRoles []string
 	for _, node := range nodes {
-		if !slices.Contains(presentRoles, node.Role) && (len(r.config.FaultRoles) == 0 || slices.Contains(r.config.FaultRoles, node.Role)) {
+		if !slices.Contains(presentRoles, node.Role) &&
+			(len(r.config.FaultRoles) == 0 || slices.Contains(r.config.FaultRoles, node.Role)) {
 			presentRoles = append(presentRoles, node.Role)
 		}
 	}
@@ -142,14 +150,25 @@ func (r *run) injectPause(ctx context.Context, random *rand.Rand) {
 
 func (r *run) injectPartition(ctx context.Context, random *rand.Rand) {
 	ids, duration := getIDs(r.drawNodes(random)), 2*time.Second+drawFaultDuration(random)
-	partition := drawElement(random, emulator.Partition{Inbound: true}, emulator.Partition{Outbound: true}, emulator.Partition{Inbound: true, Outbound: true})
+	partition := drawElement(
+		random,
+		emulator.Partition{Inbound: true},
+		emulator.Partition{Outbound: true},
+		emulator.Partition{Inbound: true, Outbound: true},
+	)
 	r.partitionNodes(ctx, ids, partition, duration)
 }
 
 // injectIsolation cuts a node off from all but its callers for longer than the staleness bound and the
 // timeout of an append attempt. It begins while writes are in flight, and often no coordinator routes around it.
 func (r *run) injectIsolation(ctx context.Context, random *rand.Rand) {
-	nodes := r.drawNodes(random, localcluster.RoleQuery, localcluster.RoleProxy, localcluster.RoleData, localcluster.RoleStream)
+	nodes := r.drawNodes(
+		random,
+		localcluster.RoleQuery,
+		localcluster.RoleProxy,
+		localcluster.RoleData,
+		localcluster.RoleStream,
+	)
 	duration := drawDuration(random, 6*time.Second, 9*time.Second).Round(time.Millisecond)
 	var group sync.WaitGroup
 	// Writes accumulate at their log owners, which then answer during the partition.
@@ -187,7 +206,13 @@ func (r *run) injectTermination(ctx context.Context, random *rand.Rand) {
 // injectRestartOrder moves nodes to the generation of the latest rollout without a drain permit.
 func (r *run) injectRestartOrder(ctx context.Context, random *rand.Rand) {
 	for range 3 {
-		nodes := r.drawNodes(random, localcluster.RoleCoordinator, localcluster.RoleProxy, localcluster.RoleQuery, localcluster.RoleData)
+		nodes := r.drawNodes(
+			random,
+			localcluster.RoleCoordinator,
+			localcluster.RoleProxy,
+			localcluster.RoleQuery,
+			localcluster.RoleData,
+		)
 		r.addEvent("restart %v on the target generation without a permit", getIDs(nodes))
 		for _, node := range nodes {
 			if state, err := r.cluster.ReadState(); err == nil {
@@ -222,7 +247,17 @@ func (r *run) injectEtcdFault(ctx context.Context, random *rand.Rand) {
 
 // writePatterns match the keys of each kind of conditional PUT; see docs/formats/README.md.
 var writePatterns = []string{
-	"^logs/", "^logs/", "/manifests/", "/manifests/", "/manifests/", "/record$", "/record$", "^directory$", "^trim/", "/data/", "^(cluster|auto-id)$",
+	"^logs/",
+	"^logs/",
+	"/manifests/",
+	"/manifests/",
+	"/manifests/",
+	"/record$",
+	"/record$",
+	"^directory$",
+	"^trim/",
+	"/data/",
+	"^(cluster|auto-id)$",
 }
 
 func (r *run) injectWriteCrash(ctx context.Context, random *rand.Rand) {
@@ -247,8 +282,20 @@ func (r *run) interruptWriter(ctx context.Context, random *rand.Rand, pattern st
 	if err != nil {
 		return
 	}
-	trap := emulator.Trap{Method: http.MethodPut, KeyPattern: pattern, SkipCount: skipCount, Hold: time.Second, Timeout: 8 * time.Second}
-	if trap.Action = drawElement(random, emulator.TrapDrop, emulator.TrapApplyFirst, emulator.TrapApplyFirst, emulator.TrapApplyLate); trap.Action == emulator.TrapApplyLate {
+	trap := emulator.Trap{
+		Method:     http.MethodPut,
+		KeyPattern: pattern,
+		SkipCount:  skipCount,
+		Hold:       time.Second,
+		Timeout:    8 * time.Second,
+	}
+	if trap.Action = drawElement(
+		random,
+		emulator.TrapDrop,
+		emulator.TrapApplyFirst,
+		emulator.TrapApplyFirst,
+		emulator.TrapApplyLate,
+	); trap.Action == emulator.TrapApplyLate {
 		trap.Hold += drawFaultDuration(random)
 	}
 	stopProcesses, duration := drawElement(random, r.killNodes, r.killNodes, r.pauseNodes), drawFaultDuration(random)

@@ -16,7 +16,12 @@ func newScan(collectionName string, strong bool, firstSlot, endSlot int64) *hist
 
 // newCount returns a count of all rows.
 func newCount(collectionName string, strong bool) *history.Operation {
-	return &history.Operation{Kind: history.KindCount, Collection: collectionName, Strong: strong, EndSlot: math.MaxInt64}
+	return &history.Operation{
+		Kind:       history.KindCount,
+		Collection: collectionName,
+		Strong:     strong,
+		EndSlot:    math.MaxInt64,
+	}
 }
 
 // drawQuery returns the vector of a written row.

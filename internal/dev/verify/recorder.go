@@ -48,7 +48,9 @@ func (r *recorder) getOperations() []*history.Operation {
 
 func (r *recorder) addEvent(format string, arguments ...any) {
 	now := r.getTime()
-	r.addOperation(&history.Operation{Kind: history.KindEvent, Call: now, Return: now, Detail: fmt.Sprintf(format, arguments...)})
+	r.addOperation(
+		&history.Operation{Kind: history.KindEvent, Call: now, Return: now, Detail: fmt.Sprintf(format, arguments...)},
+	)
 }
 
 func (r *recorder) addViolation(rule history.Rule, format string, arguments ...any) {

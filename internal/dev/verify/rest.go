@@ -138,7 +138,12 @@ type restRow struct {
 
 func (t table) decodeRESTRows(objects []restRow) (rows []history.Row, scores []float32, err error) {
 	for _, object := range objects {
-		content := rowContent{slot: object.Slot, version: object.Version, payload: object.Payload, vector: object.Vector}
+		content := rowContent{
+			slot:    object.Slot,
+			version: object.Version,
+			payload: object.Payload,
+			vector:  object.Vector,
+		}
 		var key any = &content.int64Key
 		if t.keyType == stringKey {
 			key = &content.stringKey

@@ -74,7 +74,12 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 	if t.hasLargeRows {
 		maxLength[0].Value = strconv.Itoa(largePayloadBytes)
 	}
-	key := &schemapb.FieldSchema{Name: keyField, DataType: schemapb.DataType_Int64, IsPrimaryKey: true, AutoID: t.keyType == autoKey}
+	key := &schemapb.FieldSchema{
+		Name:         keyField,
+		DataType:     schemapb.DataType_Int64,
+		IsPrimaryKey: true,
+		AutoID:       t.keyType == autoKey,
+	}
 	if t.keyType == stringKey {
 		key.DataType, key.TypeParams = schemapb.DataType_VarChar, maxLength
 	}
@@ -83,7 +88,11 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 		{Name: slotField, DataType: schemapb.DataType_Int64},
 		{Name: versionField, DataType: schemapb.DataType_Int64},
 		{Name: payloadField, DataType: schemapb.DataType_VarChar, TypeParams: maxLength},
-		{Name: vectorField, DataType: schemapb.DataType_FloatVector, TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(dimension)}}},
+		{
+			Name:       vectorField,
+			DataType:   schemapb.DataType_FloatVector,
+			TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(dimension)}},
+		},
 	}}
 }
 
@@ -93,14 +102,30 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 	var vectors []float32
 	for _, row := range rows {
 		slots, versions = append(slots, row.Slot), append(versions, row.Version)
-		stringKeys, payloads = append(stringKeys, formatStringKey(row.Slot)), append(payloads, t.getPayload(row.Version))
+		stringKeys, payloads = append(
+			stringKeys,
+			formatStringKey(row.Slot),
+		), append(
+			payloads,
+			t.getPayload(row.Version),
+		)
 		vectors = append(vectors, getVector(row.Version)...)
 	}
 	columns := []*schemapb.FieldData{
-		milvusrequest.NewInt64Column(slotField, slots), milvusrequest.NewInt64Column(versionField, versions), milvusrequest.NewStringColumn(payloadField, payloads),
-		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
-			Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
-		}}},
+		milvusrequest.NewInt64Column(
+			slotField,
+			slots,
+		),
+		milvusrequest.NewInt64Column(versionField, versions),
+		milvusrequest.NewStringColumn(payloadField, payloads),
+		{
+			FieldName: vectorField,
+			Type:      schemapb.DataType_FloatVector,
+			Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
+				Dim:  dimension,
+				Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
+			}},
+		},
 	}
 	switch t.keyType {
 	case int64Key:
@@ -202,7 +227,13 @@ func storeAutoIDs(rows []history.Row, autoIDs []int64) error {
 // checkScores requires the exact squared distances of the rows, in ascending order.
 func checkScores(query []float32, rows []history.Row, scores []float32) error {
 	if len(scores) != len(rows) || !slices.IsSorted(scores) {
-		return fmt.Errorf("%w: %d rows have %d scores, with sorted=%t", errWrongContent, len(rows), len(scores), slices.IsSorted(scores))
+		return fmt.Errorf(
+			"%w: %d rows have %d scores, with sorted=%t",
+			errWrongContent,
+			len(rows),
+			len(scores),
+			slices.IsSorted(scores),
+		)
 	}
 	for i, row := range rows {
 		var expected float32
@@ -210,7 +241,13 @@ func checkScores(query []float32, rows []history.Row, scores []float32) error {
 			expected += (component - query[j]) * (component - query[j])
 		}
 		if tolerance := 1e-3 + 1e-4*expected; !(scores[i] >= expected-tolerance && scores[i] <= expected+tolerance) {
-			return fmt.Errorf("%w: slot %d has the score %g, expected %g", errWrongContent, row.Slot, scores[i], expected)
+			return fmt.Errorf(
+				"%w: slot %d has the score %g, expected %g",
+				errWrongContent,
+				row.Slot,
+				scores[i],
+				expected,
+			)
 		}
 	}
 	return nil

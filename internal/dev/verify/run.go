@@ -68,20 +68,42 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() error {
-	c.CollectionCount, c.WriteRate, c.ReadRate = cmp.Or(c.CollectionCount, 4), cmp.Or(c.WriteRate, defaultWriteRate), cmp.Or(c.ReadRate, 80)
+	c.CollectionCount, c.WriteRate, c.ReadRate = cmp.Or(
+		c.CollectionCount,
+		4,
+	), cmp.Or(
+		c.WriteRate,
+		defaultWriteRate,
+	), cmp.Or(
+		c.ReadRate,
+		80,
+	)
 	c.RowCount = cmp.Or(c.RowCount, minSlotCount)
 	c.BatchRowCount = cmp.Or(c.BatchRowCount, defaultBatchRowCount)
 	switch {
 	case c.BatchRowCount < defaultBatchRowCount || c.BatchRowCount > scanSlotCount:
-		return fmt.Errorf("the batch has %d rows, expected %d to %d", c.BatchRowCount, defaultBatchRowCount, scanSlotCount)
+		return fmt.Errorf(
+			"the batch has %d rows, expected %d to %d",
+			c.BatchRowCount,
+			defaultBatchRowCount,
+			scanSlotCount,
+		)
 	case c.Duration < time.Second:
 		return fmt.Errorf("the duration is %s, expected at least 1s", c.Duration)
 	case c.CollectionCount < 2 || c.ShardCount < 0:
-		return fmt.Errorf("%d collections with %d shards, expected at least 2 collections and no negative shard count", c.CollectionCount, c.ShardCount)
+		return fmt.Errorf(
+			"%d collections with %d shards, expected at least 2 collections and no negative shard count",
+			c.CollectionCount,
+			c.ShardCount,
+		)
 	case c.RowCount < minSlotCount:
 		return fmt.Errorf("the row count is %d, expected at least %d", c.RowCount, minSlotCount)
 	case !(c.WriteRate > 0 && c.ReadRate > 0):
-		return fmt.Errorf("the write rate is %g and the read rate is %g, expected positive values", c.WriteRate, c.ReadRate)
+		return fmt.Errorf(
+			"the write rate is %g and the read rate is %g, expected positive values",
+			c.WriteRate,
+			c.ReadRate,
+		)
 	case len(c.Endpoints) > 0 && (c.OutageDuration > 0 || len(c.Faults) > 0):
 		return errors.New("outages and faults need a local cluster, but an endpoint is given")
 	}
@@ -157,7 +179,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	operations := r.getOperations()
-	result := &Result{Elapsed: r.getTime(), Report: history.Check(operations), FaultCount: int(r.faultCount.Load()), ShardCount: shardCount}
+	result := &Result{
+		Elapsed:    r.getTime(),
+		Report:     history.Check(operations),
+		FaultCount: int(r.faultCount.Load()),
+		ShardCount: shardCount,
+	}
 	return result, history.WriteFile(filepath.Join(config.Directory, HistoryFileName), operations)
 }
 
@@ -218,7 +245,11 @@ func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
 	if r.config.OutageDuration > 0 {
 		return r.runOutages(ctx, random)
 	}
-	err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return r.createSnapshot(ctx, r.collections[1]) })
+	err := retryUntilSuccess(
+		ctx,
+		recoveryTimeout,
+		func(ctx context.Context) error { return r.createSnapshot(ctx, r.collections[1]) },
+	)
 	if err != nil {
 		return fmt.Errorf("create the first snapshot: %w", err)
 	}

@@ -72,7 +72,11 @@ func (w *workload) checkScriptsSucceed(ctx context.Context, scripts []*script) {
 	for index, s := range scripts {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(w.config.Seed, 50+uint64(index)))
-			err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return s.run(ctx, random) })
+			err := retryUntilSuccess(
+				ctx,
+				recoveryTimeout,
+				func(ctx context.Context) error { return s.run(ctx, random) },
+			)
 			if err != nil {
 				w.addViolation(history.RuleLiveness, "script %q without faults: %v", s.name, err)
 			}

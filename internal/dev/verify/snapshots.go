@@ -48,12 +48,24 @@ func (r *run) scanSnapshot(ctx context.Context, s *snapshot) (err error) {
 	}
 	for firstSlot := int64(0); firstSlot < s.endSlot; firstSlot += scanSlotCount {
 		operation := &history.Operation{
-			Kind: history.KindScan, Collection: s.source.name, Snapshot: s.name, Strong: true, Outcome: history.Succeeded,
-			Call: s.callTime, Return: s.returnTime, FirstSlot: firstSlot, EndSlot: firstSlot + scanSlotCount,
+			Kind:       history.KindScan,
+			Collection: s.source.name,
+			Snapshot:   s.name,
+			Strong:     true,
+			Outcome:    history.Succeeded,
+			Call:       s.callTime,
+			Return:     s.returnTime,
+			FirstSlot:  firstSlot,
+			EndSlot:    firstSlot + scanSlotCount,
 		}
 		err := retryUntilSuccess(ctx, snapshotTimeout, func(ctx context.Context) error {
 			operation.Detail = "of " + restored.name
-			err := r.client.queryRows(ctx, restored, operation, formatRangeFilter(operation.FirstSlot, operation.EndSlot))
+			err := r.client.queryRows(
+				ctx,
+				restored,
+				operation,
+				formatRangeFilter(operation.FirstSlot, operation.EndSlot),
+			)
 			if errors.Is(err, errWrongContent) {
 				r.addViolation(history.RuleRowContent, "%s: %v", restored.name, err)
 			}
@@ -92,7 +104,8 @@ func (r *run) dropUnused(ctx context.Context) error {
 	listed, err := r.admin.ListSnapshots(ctx)
 	for _, status := range listed {
 		name := status.GetName()
-		if strings.HasPrefix(name, r.prefix) && !slices.ContainsFunc(r.snapshots, func(s *snapshot) bool { return s.name == name }) {
+		if strings.HasPrefix(name, r.prefix) &&
+			!slices.ContainsFunc(r.snapshots, func(s *snapshot) bool { return s.name == name }) {
 			err = errors.Join(err, r.admin.DropSnapshot(ctx, name))
 		}
 	}
@@ -111,7 +124,11 @@ func (r *run) dropUnused(ctx context.Context) error {
 // checkSnapshots restores each remaining snapshot, which must succeed, and drops them all.
 func (r *run) checkSnapshots(ctx context.Context) error {
 	for _, s := range r.snapshots {
-		if err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return r.scanSnapshot(ctx, s) }); err != nil {
+		if err := retryUntilSuccess(
+			ctx,
+			recoveryTimeout,
+			func(ctx context.Context) error { return r.scanSnapshot(ctx, s) },
+		); err != nil {
 			r.addViolation(history.RuleSnapshot, "restore %s: %v", s.name, err)
 		}
 	}

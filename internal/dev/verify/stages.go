@@ -22,7 +22,11 @@ func (r *run) runUpgrade(ctx context.Context, random *rand.Rand) error {
 		// Single restarts of a larger cluster cannot finish within stageTimeout.
 		const maxSingleRestartCount = 48
 		oneAtATime := random.IntN(3) == 0 && len(r.listNodes()) <= maxSingleRestartCount
-		return localcluster.UpgradeOptions{Until: localcluster.StageRestarted, OneAtATime: oneAtATime, WipeCaches: random.IntN(2) == 0}
+		return localcluster.UpgradeOptions{
+			Until:      localcluster.StageRestarted,
+			OneAtATime: oneAtATime,
+			WipeCaches: random.IntN(2) == 0,
+		}
 	}
 	firstUpgrade, rollback, secondUpgrade := drawOptions(), drawOptions(), drawOptions()
 	interruptAfter := drawElement(random, drawDuration(random, 0, 4*time.Second), stageTimeout)
@@ -62,7 +66,12 @@ func (r *run) runUpgrade(ctx context.Context, random *rand.Rand) error {
 }
 
 // runStage injects faults until action, which may be nil, has returned and minDuration has passed.
-func (r *run) runStage(ctx context.Context, name string, minDuration time.Duration, action func(context.Context) error) error {
+func (r *run) runStage(
+	ctx context.Context,
+	name string,
+	minDuration time.Duration,
+	action func(context.Context) error,
+) error {
 	r.addEvent("stage: %s", name)
 	r.stageCount++
 	r.hasStalledFlushes.Store(false)
@@ -118,7 +127,11 @@ func (r *run) rollBackNodes(ctx context.Context, options localcluster.UpgradeOpt
 	return err
 }
 
-func (r *run) repeatRollout(ctx context.Context, rollout func(context.Context, localcluster.UpgradeOptions) error, options localcluster.UpgradeOptions) error {
+func (r *run) repeatRollout(
+	ctx context.Context,
+	rollout func(context.Context, localcluster.UpgradeOptions) error,
+	options localcluster.UpgradeOptions,
+) error {
 	for {
 		err := rollout(ctx, options)
 		if err == nil || errors.Is(err, admin.ErrRefused) || !syncutil.Sleep(ctx, time.Second) {
@@ -175,7 +188,8 @@ func (r *run) runOutages(ctx context.Context, random *rand.Rand) error {
 		for _, class := range history.Classes {
 			counts := classes[class]
 			r.addEvent("%s outage: %d of %d %s succeeded", role, counts.SucceededCount, counts.GetTotal(), class)
-			if (class != history.ClassWrite || role != localcluster.ServiceStore) && (counts.FirstFailure != nil || counts.GetTotal() == 0) {
+			if (class != history.ClassWrite || role != localcluster.ServiceStore) &&
+				(counts.FirstFailure != nil || counts.GetTotal() == 0) {
 				r.addViolation(history.RuleLiveness, "%d of %d %s succeeded during the %s outage; first failure: %v",
 					counts.SucceededCount, counts.GetTotal(), class, role, counts.FirstFailure)
 			}

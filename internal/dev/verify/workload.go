@@ -77,10 +77,20 @@ func (w *workload) loadCollections(ctx context.Context, random *rand.Rand) error
 			shardCount = 1 + random.IntN(3)
 		}
 		w.collections = append(w.collections, c)
-		err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error { return w.client.createCollection(ctx, c.table, shardCount) })
+		err := retryUntilSuccess(
+			ctx,
+			recoveryTimeout,
+			func(ctx context.Context) error { return w.client.createCollection(ctx, c.table, shardCount) },
+		)
 		for err == nil && c.endSlot.Load() < int64(config.RowCount) {
 			err = retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
-				return w.putRows(ctx, w.client, c, c.allocateSlots(min(int64(config.RowCount+3)/4, maxLoadBatchRows)), false)
+				return w.putRows(
+					ctx,
+					w.client,
+					c,
+					c.allocateSlots(min(int64(config.RowCount+3)/4, maxLoadBatchRows)),
+					false,
+				)
 			})
 		}
 		if err != nil {
@@ -167,7 +177,14 @@ func (w *workload) scanCollections(ctx context.Context) error {
 				err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
 					operation := newScan(c.name, true, firstSlot, firstSlot+scanSlotCount)
 					operation.Kind = kind
-					return w.sendRead(ctx, w.client, c.table, operation, formatRangeFilter(firstSlot, operation.EndSlot), nil)
+					return w.sendRead(
+						ctx,
+						w.client,
+						c.table,
+						operation,
+						formatRangeFilter(firstSlot, operation.EndSlot),
+						nil,
+					)
 				})
 				if err != nil {
 					return fmt.Errorf("scan %s: %w", c.name, err)

@@ -13,7 +13,10 @@ import (
 func (w *workload) selectSlots(random *rand.Rand, c *collection, count, minSlot int64) (rows []history.Row) {
 	// A quarter of the rows are hot by default. The checker's time is exponential in the concurrent writes of a slot,
 	// so their rate does not grow with the load.
-	rowsPerHotRow := max(4, 4*w.config.WriteRate*float64(w.config.BatchRowCount)/(defaultWriteRate*defaultBatchRowCount))
+	rowsPerHotRow := max(
+		4,
+		4*w.config.WriteRate*float64(w.config.BatchRowCount)/(defaultWriteRate*defaultBatchRowCount),
+	)
 	for range count {
 		row := history.Row{Slot: minSlot + random.Int64N(c.endSlot.Load()-minSlot)}
 		if random.Float64()*rowsPerHotRow < 1 {
@@ -87,7 +90,13 @@ func (w *workload) sendWrite(ctx context.Context, random *rand.Rand) {
 		firstSlot := w.selectSlots(random, c, 1, permanentSlotCount)[0].Slot
 		rows = listSlots(firstSlot, firstSlot+rowCount)
 		operation := w.newWrite(history.KindDelete, c.name, rows)
-		_ = w.sendDelete(ctx, w.drawClient(random), c.table, operation, formatRangeFilter(firstSlot, firstSlot+rowCount))
+		_ = w.sendDelete(
+			ctx,
+			w.drawClient(random),
+			c.table,
+			operation,
+			formatRangeFilter(firstSlot, firstSlot+rowCount),
+		)
 	case choice < 30:
 		for _, row := range w.selectSlots(random, c, rowCount, permanentSlotCount) {
 			if autoID, known := c.autoIDs.Load(row.Slot); known {

@@ -30,14 +30,24 @@ import (
 func MakeSchema() *seguepb.Schema {
 	return &seguepb.Schema{Fields: []*seguepb.Field{
 		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
-		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 1, Metric: seguepb.Metric_METRIC_L2},
+		{
+			Id:        101,
+			Name:      "vector",
+			Type:      seguepb.DataType_DATA_TYPE_FLOAT_VECTOR,
+			Dimension: 1,
+			Metric:    seguepb.Metric_METRIC_L2,
+		},
 	}}
 }
 
 // MakeShard returns shard index of shardCount equal shards. The ID encodes both numbers.
 func MakeShard(shardCount, index int) *seguepb.Shard {
 	getBound := func(index int) uint64 { return schema.HashSpace * uint64(index) / uint64(shardCount) }
-	return &seguepb.Shard{Id: uint32(100*shardCount + index), Log: uint32(index % 2), Range: &seguepb.HashRange{Start: getBound(index), End: getBound(index + 1)}}
+	return &seguepb.Shard{
+		Id:    uint32(100*shardCount + index),
+		Log:   uint32(index % 2),
+		Range: &seguepb.HashRange{Start: getBound(index), End: getBound(index + 1)},
+	}
 }
 
 // MakeCollection returns a collection without replicas whose shards alternate between logs 0 and 1.
@@ -98,7 +108,11 @@ func StartLogFixture(t *testing.T) *LogFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address := listener.Addr().String()
-	f.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	f.connection, err = grpc.NewClient(
+		address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = f.connection.Close() })
 	owner, err := wal.NewServer(wal.ServerConfig{

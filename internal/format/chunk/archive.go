@@ -42,7 +42,10 @@ func DecodeRequestArchive(object []byte) (*RequestArchive, error) {
 	if len(data) < archiveHeaderSize {
 		return nil, format.NewCorruptError(format.KindRequestArchive, "payload length is %d", len(data))
 	}
-	archive := &RequestArchive{Log: binary.LittleEndian.Uint32(data), FirstSequence: binary.LittleEndian.Uint64(data[4:])}
+	archive := &RequestArchive{
+		Log:           binary.LittleEndian.Uint32(data),
+		FirstSequence: binary.LittleEndian.Uint64(data[4:]),
+	}
 	data = data[archiveHeaderSize:]
 	for len(data) >= requestCountSize {
 		requestCount := int(binary.LittleEndian.Uint32(data))

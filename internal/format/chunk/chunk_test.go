@@ -24,7 +24,13 @@ var testIdentity = Identity{Log: 2, Sequence: 9, OwnerNonce: 0x1122334455667788}
 func encodeSample() []byte {
 	object, _ := EncodeData(testIdentity, []RequestID{{1}}, []*seguepb.LogRecord{
 		{CollectionId: 5, Range: &seguepb.HashRange{End: 16}, RowCount: 3, Version: 1, Data: []byte("abc")},
-		{CollectionId: 6, Range: &seguepb.HashRange{Start: 16, End: schema.HashSpace}, RowCount: 1, Version: 2, Data: []byte("12345678")},
+		{
+			CollectionId: 6,
+			Range:        &seguepb.HashRange{Start: 16, End: schema.HashSpace},
+			RowCount:     1,
+			Version:      2,
+			Data:         []byte("12345678"),
+		},
 	})
 	return object
 }
@@ -36,8 +42,13 @@ func TestRandomChunksRoundTripWholeAndByRange(t *testing.T) {
 		for i := range records {
 			start := random.Uint64N(2)
 			records[i] = &seguepb.LogRecord{
-				CollectionId: random.Uint64N(3), Range: &seguepb.HashRange{Start: start, End: start + 1},
-				RowCount: 1 + random.Uint32N(50), Version: 1 + random.Uint32N(2), Data: slices.Repeat([]byte{byte(i)}, random.IntN(40)),
+				CollectionId: random.Uint64N(3),
+				Range:        &seguepb.HashRange{Start: start, End: start + 1},
+				RowCount: 1 + random.Uint32N(
+					50,
+				),
+				Version: 1 + random.Uint32N(2),
+				Data:    slices.Repeat([]byte{byte(i)}, random.IntN(40)),
 			}
 		}
 		require.NoError(t, ValidateRecords(records))
@@ -59,7 +70,10 @@ func TestRandomChunksRoundTripWholeAndByRange(t *testing.T) {
 		_, decoded, err := Decode(object)
 		require.NoError(t, err)
 		require.Len(t, decoded, len(records))
-		slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })
+		slices.SortFunc(
+			records,
+			func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) },
+		)
 		position := uint64(schema.MakePosition(testIdentity.Sequence, 0))
 		for i, record := range decoded {
 			require.True(t, proto.Equal(records[i], record))
@@ -70,7 +84,11 @@ func TestRandomChunksRoundTripWholeAndByRange(t *testing.T) {
 }
 
 func TestOnlyAFenceHasFenceSize(t *testing.T) {
-	smallest, _ := EncodeData(testIdentity, nil, []*seguepb.LogRecord{{Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: 1}})
+	smallest, _ := EncodeData(
+		testIdentity,
+		nil,
+		[]*seguepb.LogRecord{{Range: &seguepb.HashRange{End: 1}, RowCount: 1, Version: 1}},
+	)
 	for expected, object := range map[Type][]byte{Fence: EncodeFence(testIdentity), Release: EncodeRelease(testIdentity), Data: smallest} {
 		index, _, err := Decode(object)
 		require.NoError(t, err)
@@ -131,7 +149,10 @@ func decodeByRange(object []byte) error {
 		return err
 	}
 	for _, section := range index.Sections {
-		if _, err := DecodeSection(section, object[min(section.Offset, len(object)):min(section.Offset+section.Length, len(object))]); err != nil {
+		if _, err := DecodeSection(
+			section,
+			object[min(section.Offset, len(object)):min(section.Offset+section.Length, len(object))],
+		); err != nil {
 			return err
 		}
 	}
@@ -143,7 +164,10 @@ func resealObject(object []byte) []byte {
 	if len(object) < FenceSize {
 		return object
 	}
-	indexEnd := min(max(indexOffset+int(binary.LittleEndian.Uint32(object[format.HeaderSize:])), FenceSize), len(object))
+	indexEnd := min(
+		max(indexOffset+int(binary.LittleEndian.Uint32(object[format.HeaderSize:])), FenceSize),
+		len(object),
+	)
 	if index, err := DecodeIndex(sealObject(object, indexEnd)); err == nil {
 		for i, section := range index.Sections {
 			entry := object[indexEnd-(len(index.Sections)-i)*sectionEntrySize:]
@@ -165,7 +189,12 @@ func FuzzDecode(f *testing.F) {
 				require.NoError(t, ValidateRecords(records))
 			}
 			for _, err := range []error{err, decodeByRange(object)} {
-				require.True(t, err == nil || errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion), "%v", err)
+				require.True(
+					t,
+					err == nil || errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion),
+					"%v",
+					err,
+				)
 			}
 		}
 	})

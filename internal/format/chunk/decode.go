@@ -58,7 +58,11 @@ func DecodeIndex(prefix []byte) (*Index, error) {
 		return nil, newCorruptError("the index ends at offset %d, after the %d available bytes", indexEnd, len(prefix))
 	}
 	data := prefix[indexOffset:indexEnd]
-	if checksum, expected := format.Checksum(data), binary.LittleEndian.Uint32(prefix[format.HeaderSize+4:]); checksum != expected {
+	if checksum, expected := format.Checksum(
+		data,
+	), binary.LittleEndian.Uint32(
+		prefix[format.HeaderSize+4:],
+	); checksum != expected {
 		return nil, newCorruptError("index checksum is %08x, expected %08x", checksum, expected)
 	}
 	index := &Index{
@@ -72,7 +76,12 @@ func DecodeIndex(prefix []byte) (*Index, error) {
 	requestCount, sectionCount := int(binary.LittleEndian.Uint32(data[24:])), int(binary.LittleEndian.Uint32(data[28:]))
 	data = data[fixedIndexSize:]
 	if len(data) != requestCount*requestIDSize+sectionCount*sectionEntrySize {
-		return nil, newCorruptError("%d request IDs and %d sections do not occupy %d bytes", requestCount, sectionCount, len(data))
+		return nil, newCorruptError(
+			"%d request IDs and %d sections do not occupy %d bytes",
+			requestCount,
+			sectionCount,
+			len(data),
+		)
 	}
 	offset := indexEnd
 	switch {
@@ -80,7 +89,12 @@ func DecodeIndex(prefix []byte) (*Index, error) {
 	case index.Type == Release && len(data) == 0:
 		offset += releasePadding
 	default:
-		return nil, newCorruptError("type %d has %d request IDs and %d sections", index.Type, requestCount, sectionCount)
+		return nil, newCorruptError(
+			"type %d has %d request IDs and %d sections",
+			index.Type,
+			requestCount,
+			sectionCount,
+		)
 	}
 
 	index.RequestIDs = make([]RequestID, requestCount)
@@ -91,8 +105,11 @@ func DecodeIndex(prefix []byte) (*Index, error) {
 	rowIndex := 0
 	for i := range index.Sections {
 		section := Section{
-			CollectionID:  binary.LittleEndian.Uint64(data),
-			Range:         &seguepb.HashRange{Start: binary.LittleEndian.Uint64(data[8:]), End: binary.LittleEndian.Uint64(data[16:])},
+			CollectionID: binary.LittleEndian.Uint64(data),
+			Range: &seguepb.HashRange{
+				Start: binary.LittleEndian.Uint64(data[8:]),
+				End:   binary.LittleEndian.Uint64(data[16:]),
+			},
 			FirstPosition: schema.MakePosition(index.Sequence, rowIndex),
 			RowCount:      int(binary.LittleEndian.Uint32(data[24:])),
 			RecordCount:   int(binary.LittleEndian.Uint32(data[28:])),
@@ -134,8 +151,14 @@ func DecodeSection(section Section, data []byte) ([]*seguepb.LogRecord, error) {
 		}
 		length := binary.LittleEndian.Uint64(data[8:])
 		if record.RowCount == 0 || record.Version == 0 || length > MaxSize || GetRecordSize(int(length)) > len(data) {
-			return nil, newCorruptError("record %d of the section at offset %d has row count %d, version %d and length %d",
-				len(records), section.Offset, record.RowCount, record.Version, length)
+			return nil, newCorruptError(
+				"record %d of the section at offset %d has row count %d, version %d and length %d",
+				len(records),
+				section.Offset,
+				record.RowCount,
+				record.Version,
+				length,
+			)
 		}
 		record.Data = data[recordHeaderSize:][:length:length]
 		data = data[GetRecordSize(int(length)):]
@@ -143,8 +166,15 @@ func DecodeSection(section Section, data []byte) ([]*seguepb.LogRecord, error) {
 		records = append(records, record)
 	}
 	if len(data) != 0 || len(records) != section.RecordCount || rowCount != section.RowCount {
-		return nil, newCorruptError("section at offset %d has %d records, %d rows and %d trailing bytes, expected %d records and %d rows",
-			section.Offset, len(records), rowCount, len(data), section.RecordCount, section.RowCount)
+		return nil, newCorruptError(
+			"section at offset %d has %d records, %d rows and %d trailing bytes, expected %d records and %d rows",
+			section.Offset,
+			len(records),
+			rowCount,
+			len(data),
+			section.RecordCount,
+			section.RowCount,
+		)
 	}
 	return records, nil
 }

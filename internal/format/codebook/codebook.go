@@ -29,11 +29,20 @@ func Encode(codebook *rabitq.Codebook) []byte {
 	parameters := codebook.Parameters
 	calibration := parameters.Calibration
 	object, err := binary.Append(format.NewObject(0), binary.LittleEndian, header{
-		Dimension: uint32(parameters.Dimension), Metric: uint32(parameters.Metric),
-		ListCount: uint32(codebook.ListCount()), GroupCount: uint32(len(parameters.GroupSizes)), PointCount: uint32(len(calibration.Curve)),
-		RotationSeed: parameters.RotationSeed, RowCount: calibration.RowCount, QueryNorm: parameters.QueryNorm,
-		MedianContrast: calibration.MedianContrast, ContrastExponent: calibration.ContrastExponent, TypicalDistance: calibration.TypicalDistance,
-		GroupFactor: calibration.GroupFactor,
+		Dimension: uint32(parameters.Dimension),
+		Metric:    uint32(parameters.Metric),
+		ListCount: uint32(
+			codebook.ListCount(),
+		),
+		GroupCount:       uint32(len(parameters.GroupSizes)),
+		PointCount:       uint32(len(calibration.Curve)),
+		RotationSeed:     parameters.RotationSeed,
+		RowCount:         calibration.RowCount,
+		QueryNorm:        parameters.QueryNorm,
+		MedianContrast:   calibration.MedianContrast,
+		ContrastExponent: calibration.ContrastExponent,
+		TypicalDistance:  calibration.TypicalDistance,
+		GroupFactor:      calibration.GroupFactor,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("the codebook header has no fixed size: %v", err))
@@ -43,7 +52,16 @@ func Encode(codebook *rabitq.Codebook) []byte {
 		floats = append(floats, point.NeighborCount, point.ProbeCount)
 	}
 	floats = slices.Concat(floats, parameters.Mean, parameters.CentroidScales, parameters.RankBiases)
-	return format.Seal(format.KindCodebook, Version, slices.Concat(object, column.Cast[byte](floats), column.Cast[byte](parameters.GroupSizes), column.Cast[byte](parameters.CentroidCodes)))
+	return format.Seal(
+		format.KindCodebook,
+		Version,
+		slices.Concat(
+			object,
+			column.Cast[byte](floats),
+			column.Cast[byte](parameters.GroupSizes),
+			column.Cast[byte](parameters.CentroidCodes),
+		),
+	)
 }
 
 // Decode verifies a codebook file. The result does not alias data.
@@ -61,18 +79,37 @@ func Decode(data []byte) (*rabitq.Codebook, error) {
 	groupsOffset := headerSize + 4*(curveLength+dimension+2*listCount)
 	codesOffset := groupsOffset + 4*int(h.GroupCount)
 	if expected := codesOffset + listCount*rabitq.GetCodeDimension(dimension); len(payload) != expected {
-		return nil, format.NewCorruptError(format.KindCodebook, "payload length is %d, expected %d for %d lists of dimension %d", len(payload), expected, listCount, dimension)
+		return nil, format.NewCorruptError(
+			format.KindCodebook,
+			"payload length is %d, expected %d for %d lists of dimension %d",
+			len(payload),
+			expected,
+			listCount,
+			dimension,
+		)
 	}
 	floats := slices.Clone(column.Cast[float32](payload[headerSize:groupsOffset]))
-	calibration := rabitq.Calibration{RowCount: h.RowCount, MedianContrast: h.MedianContrast, ContrastExponent: h.ContrastExponent, TypicalDistance: h.TypicalDistance, GroupFactor: h.GroupFactor}
+	calibration := rabitq.Calibration{
+		RowCount:         h.RowCount,
+		MedianContrast:   h.MedianContrast,
+		ContrastExponent: h.ContrastExponent,
+		TypicalDistance:  h.TypicalDistance,
+		GroupFactor:      h.GroupFactor,
+	}
 	for point := range slices.Chunk(floats[:curveLength], 2) {
 		calibration.Curve = append(calibration.Curve, rabitq.CurvePoint{NeighborCount: point[0], ProbeCount: point[1]})
 	}
 	codebook, err := rabitq.NewCodebook(rabitq.Parameters{
-		Dimension: dimension, Metric: seguepb.Metric(h.Metric), RotationSeed: h.RotationSeed, QueryNorm: h.QueryNorm,
-		Mean: floats[curveLength:][:dimension], CentroidScales: floats[curveLength+dimension:][:listCount], RankBiases: floats[curveLength+dimension+listCount:],
-		GroupSizes:    slices.Clone(column.Cast[uint32](payload[groupsOffset:codesOffset])),
-		CentroidCodes: slices.Clone(column.Cast[int8](payload[codesOffset:])), Calibration: calibration,
+		Dimension:      dimension,
+		Metric:         seguepb.Metric(h.Metric),
+		RotationSeed:   h.RotationSeed,
+		QueryNorm:      h.QueryNorm,
+		Mean:           floats[curveLength:][:dimension],
+		CentroidScales: floats[curveLength+dimension:][:listCount],
+		RankBiases:     floats[curveLength+dimension+listCount:],
+		GroupSizes:     slices.Clone(column.Cast[uint32](payload[groupsOffset:codesOffset])),
+		CentroidCodes:  slices.Clone(column.Cast[int8](payload[codesOffset:])),
+		Calibration:    calibration,
 	})
 	if err != nil {
 		return nil, format.NewCorruptError(format.KindCodebook, "%v", err)

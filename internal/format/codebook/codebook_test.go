@@ -21,7 +21,11 @@ func trainCodebook(t testing.TB) *rabitq.Codebook {
 	for index := range rows {
 		rows[index] = random.Float32()
 	}
-	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: 5, Metric: seguepb.Metric_METRIC_INNER_PRODUCT, CollectionRowCount: 1500})
+	trained, err := ivf.Train(
+		t.Context(),
+		rows,
+		ivf.TrainConfig{Dimension: 5, Metric: seguepb.Metric_METRIC_INNER_PRODUCT, CollectionRowCount: 1500},
+	)
 	require.NoError(t, err)
 	return trained.Codebook
 }
@@ -50,7 +54,9 @@ func FuzzDecode(f *testing.F) {
 	f.Add(codebook.Encode(trainCodebook(f))[format.HeaderSize:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fuzztest.LimitAllocation(t, len(payload))
-		decoded, err := codebook.Decode(format.Seal(format.KindCodebook, codebook.Version, append(format.NewObject(0), payload...)))
+		decoded, err := codebook.Decode(
+			format.Seal(format.KindCodebook, codebook.Version, append(format.NewObject(0), payload...)),
+		)
 		if err != nil {
 			require.ErrorIs(t, err, format.ErrCorrupt)
 			return

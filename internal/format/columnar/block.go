@@ -107,8 +107,13 @@ func ParseBlockHeader(data []byte) (BlockHeader, error) {
 	width, rowCount := uint64(binary.LittleEndian.Uint32(data[4:])), uint64(binary.LittleEndian.Uint32(data[8:]))
 	hasNulls, dataLength := binary.LittleEndian.Uint32(data[12:]), binary.LittleEndian.Uint64(data[16:])
 	if hasNulls > 1 || dataLength > math.MaxInt64/2 || width > 0 && dataLength != width*rowCount {
-		return BlockHeader{}, fmt.Errorf("column block is inconsistent: width %d, row count %d, data length %d, null marker %d",
-			width, rowCount, dataLength, hasNulls)
+		return BlockHeader{}, fmt.Errorf(
+			"column block is inconsistent: width %d, row count %d, data length %d, null marker %d",
+			width,
+			rowCount,
+			dataLength,
+			hasNulls,
+		)
 	}
 	return BlockHeader{binary.LittleEndian.Uint32(data), int(width), int(rowCount), hasNulls == 1, int(dataLength)}, nil
 }
@@ -121,7 +126,12 @@ func ParseBlock(data []byte) (values column.Column, remainder []byte, err error)
 		return values, nil, err
 	}
 	if size := header.GetBlockSize(); size > len(data) {
-		return values, nil, fmt.Errorf("field %d: column block has %d bytes, expected %d", header.FieldID, len(data), size)
+		return values, nil, fmt.Errorf(
+			"field %d: column block has %d bytes, expected %d",
+			header.FieldID,
+			len(data),
+			size,
+		)
 	}
 	remainder = data[BlockHeaderSize:]
 	var sections [3][]byte

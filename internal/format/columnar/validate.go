@@ -43,7 +43,13 @@ func ValidateRows(collectionSchema *seguepb.Schema, layout, rows column.Batch) e
 // ValidateColumn applies the checks of ValidateRows to one column.
 func ValidateColumn(collectionSchema *seguepb.Schema, layout, values *column.Column, rowCount int) error {
 	if values.FieldID != layout.FieldID || values.Width != layout.Width {
-		return fmt.Errorf("column has field ID %d and width %d, expected %d and %d", values.FieldID, values.Width, layout.FieldID, layout.Width)
+		return fmt.Errorf(
+			"column has field ID %d and width %d, expected %d and %d",
+			values.FieldID,
+			values.Width,
+			layout.FieldID,
+			layout.Width,
+		)
 	}
 	if err := values.Validate(rowCount); err != nil {
 		return err

@@ -36,7 +36,13 @@ func NewObject(input rabitq.BuildInput, tailRowSize int) (object []byte, layout 
 	codesOffset := getCodesOffset(listCount, len(layout.Rows))
 	tailOffset := codesOffset + rabitq.GetCodesSize(rowCount, input.Codebook.Dimension())
 	object = format.NewObject(tailOffset + rowCount*tailRowSize)
-	header := []uint32{input.Codebook.Fingerprint(), layout.FirstList, uint32(listCount), uint32(rowCount), uint32(len(layout.Rows))}
+	header := []uint32{
+		input.Codebook.Fingerprint(),
+		layout.FirstList,
+		uint32(listCount),
+		uint32(rowCount),
+		uint32(len(layout.Rows)),
+	}
 	for _, words := range [][]uint32{header, layout.Offsets, layout.Rows} {
 		object = append(object, column.Cast[byte](words)...)
 	}
@@ -48,26 +54,54 @@ func NewObject(input rabitq.BuildInput, tailRowSize int) (object []byte, layout 
 
 // OpenObject verifies a file of NewObject and returns an index that aliases it. newRefiner is nil
 // if the file has no tail.
-func OpenObject(data []byte, version format.Version, codebook *rabitq.Codebook, tailRowSize int, newRefiner func(tail []byte) rabitq.Refiner) (*rabitq.Index, error) {
+func OpenObject(
+	data []byte,
+	version format.Version,
+	codebook *rabitq.Codebook,
+	tailRowSize int,
+	newRefiner func(tail []byte) rabitq.Refiner,
+) (*rabitq.Index, error) {
 	payload, err := format.Open(format.KindIndex, version, data)
 	if err != nil {
 		return nil, err
 	}
 	if len(payload) < codeHeaderSize {
-		return nil, format.NewCorruptError(format.KindIndex, "payload length %d is below %d", len(payload), codeHeaderSize)
+		return nil, format.NewCorruptError(
+			format.KindIndex,
+			"payload length %d is below %d",
+			len(payload),
+			codeHeaderSize,
+		)
 	}
 	readWord := func(index int) uint32 { return binary.LittleEndian.Uint32(payload[4*index:]) }
 	if readWord(0) != codebook.Fingerprint() {
-		return nil, format.NewCorruptError(format.KindIndex, "codebook fingerprint is %08x, expected %08x", readWord(0), codebook.Fingerprint())
+		return nil, format.NewCorruptError(
+			format.KindIndex,
+			"codebook fingerprint is %08x, expected %08x",
+			readWord(0),
+			codebook.Fingerprint(),
+		)
 	}
 	listCount, rowCount, rowMapLength := int(readWord(2)), int(readWord(3)), int(readWord(4))
 	codesOffset := getCodesOffset(listCount, rowMapLength)
 	tailOffset := codesOffset + rabitq.GetCodesSize(rowCount, codebook.Dimension())
 	if expected := tailOffset + rowCount*tailRowSize; len(payload) != expected {
-		return nil, format.NewCorruptError(format.KindIndex, "payload length is %d, expected %d for %d rows in %d lists", len(payload), expected, rowCount, listCount)
+		return nil, format.NewCorruptError(
+			format.KindIndex,
+			"payload length is %d, expected %d for %d rows in %d lists",
+			len(payload),
+			expected,
+			rowCount,
+			listCount,
+		)
 	}
 	words := column.Cast[uint32](payload[codeHeaderSize:codesOffset])
-	layout := rabitq.Layout{FirstList: readWord(1), Offsets: words[:listCount+1], Rows: words[listCount+1:][:rowMapLength], Codes: payload[codesOffset:tailOffset]}
+	layout := rabitq.Layout{
+		FirstList: readWord(1),
+		Offsets:   words[:listCount+1],
+		Rows:      words[listCount+1:][:rowMapLength],
+		Codes:     payload[codesOffset:tailOffset],
+	}
 	var refiner rabitq.Refiner
 	if newRefiner != nil {
 		refiner = newRefiner(payload[tailOffset:])

@@ -30,9 +30,22 @@ func newInput(t testing.TB, seed uint64) rabitq.BuildInput {
 	for element := range rows {
 		rows[element] = float32(random.Uint64() >> 56)
 	}
-	trained, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: dimension, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: 2 * rowCount, Seed: seed})
+	trained, err := ivf.Train(
+		t.Context(),
+		rows,
+		ivf.TrainConfig{
+			Dimension:          dimension,
+			Metric:             seguepb.Metric_METRIC_L2,
+			CollectionRowCount: 2 * rowCount,
+			Seed:               seed,
+		},
+	)
 	require.NoError(t, err)
-	input := rabitq.BuildInput{Codebook: trained.Codebook, Vectors: column.NewVectors(rows, dimension), Lists: make([]uint32, rowCount)}
+	input := rabitq.BuildInput{
+		Codebook: trained.Codebook,
+		Vectors:  column.NewVectors(rows, dimension),
+		Lists:    make([]uint32, rowCount),
+	}
 	trained.Assign(input.Vectors, 0, input.Lists)
 	return input
 }
@@ -117,7 +130,10 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fuzztest.LimitAllocation(t, len(payload))
 		for _, codec := range codecs {
-			opened, err := codec.Open(format.Seal(format.KindIndex, codec.Version(), append(format.NewObject(0), payload...)), input.Codebook)
+			opened, err := codec.Open(
+				format.Seal(format.KindIndex, codec.Version(), append(format.NewObject(0), payload...)),
+				input.Codebook,
+			)
 			if err != nil {
 				require.ErrorIs(t, err, format.ErrCorrupt)
 				continue
@@ -125,7 +141,9 @@ func FuzzOpen(f *testing.F) {
 			require.Len(t, opened.AppendLists(nil), opened.RowCount())
 			searched := ivf.NewIndex(ranking, opened, input.Vectors)
 			source := ivf.Source{Index: searched, Vectors: input.Vectors, RowCount: min(opened.RowCount(), rowCount)}
-			hits := new(ivf.Searcher).Search(&ivf.Query{Vector: input.Vectors.Row(0), Metric: input.Codebook.Metric(), K: 3}, []ivf.Source{source})
+			hits := new(
+				ivf.Searcher,
+			).Search(&ivf.Query{Vector: input.Vectors.Row(0), Metric: input.Codebook.Metric(), K: 3}, []ivf.Source{source})
 			require.Len(t, hits, min(3, source.RowCount))
 		}
 	})

@@ -44,7 +44,13 @@ func (e *RowEncoder) EncodeRow(vector []float32, list uint32, codes []byte, posi
 	normTerm := e.codebook.TransformRow(vector, values)
 	data := codes[4*simd.GetRowOffset(position, GetCodeRowSize(len(values))/4):]
 	for start := 0; start < len(values); start += 32 {
-		wordValues, wordCentroid, signs := (*[32]float32)(values[start:]), (*[32]float32)(centroid[start:]), (*[32]int8)(e.signs[start:])
+		wordValues, wordCentroid, signs := (*[32]float32)(
+			values[start:],
+		), (*[32]float32)(
+			centroid[start:],
+		), (*[32]int8)(
+			e.signs[start:],
+		)
 		var negatives uint32
 		for bit := range wordValues {
 			value := wordValues[bit] - wordCentroid[bit]
@@ -60,7 +66,10 @@ func (e *RowEncoder) EncodeRow(vector []float32, list uint32, codes []byte, posi
 		scale = simd.RoundScale(2 * squaredNorm / absoluteSum)
 	}
 	e.residual.Constant = squaredNorm - normTerm
-	binary.LittleEndian.PutUint32(data, simd.PackFactors(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs), scale))
+	binary.LittleEndian.PutUint32(
+		data,
+		simd.PackFactors(e.residual.Constant+scale*simd.DotInt8(centroid, e.signs), scale),
+	)
 }
 
 // QuantizeVector sets codes in [-127, 127] so that values is about scale * codes.

@@ -29,11 +29,22 @@ func NewIndex(codebook *Codebook, layout Layout, refiner Refiner) (*Index, error
 		return nil, fmt.Errorf("the %d list offsets do not ascend from 0", len(layout.Offsets))
 	}
 	if end := int(layout.FirstList) + len(layout.Offsets) - 1; end > codebook.ListCount() {
-		return nil, fmt.Errorf("lists [%d, %d) exceed the codebook's %d lists", layout.FirstList, end, codebook.ListCount())
+		return nil, fmt.Errorf(
+			"lists [%d, %d) exceed the codebook's %d lists",
+			layout.FirstList,
+			end,
+			codebook.ListCount(),
+		)
 	}
 	rowCount := layout.RowCount()
-	if len(layout.Codes) != GetCodesSize(rowCount, codebook.Dimension()) || len(layout.Rows) != 0 && len(layout.Rows) != rowCount {
-		return nil, fmt.Errorf("%d code bytes and %d row map entries do not fit %d rows", len(layout.Codes), len(layout.Rows), rowCount)
+	if len(layout.Codes) != GetCodesSize(rowCount, codebook.Dimension()) ||
+		len(layout.Rows) != 0 && len(layout.Rows) != rowCount {
+		return nil, fmt.Errorf(
+			"%d code bytes and %d row map entries do not fit %d rows",
+			len(layout.Codes),
+			len(layout.Rows),
+			rowCount,
+		)
 	}
 	seen := make([]bool, len(layout.Rows))
 	for _, row := range layout.Rows {

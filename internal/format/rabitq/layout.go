@@ -79,8 +79,15 @@ func PlanLayout(input BuildInput) (Layout, error) {
 		valueCount += len(page)
 	}
 	dimension := input.Codebook.Dimension()
-	if input.Vectors.Dimension != dimension || valueCount < len(input.Lists)*dimension || len(input.Lists) > math.MaxInt32 {
-		return Layout{}, fmt.Errorf("%d values of dimension %d do not hold %d rows of dimension %d", valueCount, input.Vectors.Dimension, len(input.Lists), dimension)
+	if input.Vectors.Dimension != dimension || valueCount < len(input.Lists)*dimension ||
+		len(input.Lists) > math.MaxInt32 {
+		return Layout{}, fmt.Errorf(
+			"%d values of dimension %d do not hold %d rows of dimension %d",
+			valueCount,
+			input.Vectors.Dimension,
+			len(input.Lists),
+			dimension,
+		)
 	}
 	first, last := slices.Min(input.Lists), slices.Max(input.Lists)
 	if int(last) >= input.Codebook.ListCount() {

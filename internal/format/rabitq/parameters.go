@@ -61,7 +61,8 @@ func ValidateSpace(dimension int, metric seguepb.Metric) error {
 	if dimension < 1 || dimension > MaxDimension {
 		return fmt.Errorf("dimension %d is outside [1, %d]", dimension, MaxDimension)
 	}
-	if metric != seguepb.Metric_METRIC_L2 && metric != seguepb.Metric_METRIC_INNER_PRODUCT && metric != seguepb.Metric_METRIC_COSINE {
+	if metric != seguepb.Metric_METRIC_L2 && metric != seguepb.Metric_METRIC_INNER_PRODUCT &&
+		metric != seguepb.Metric_METRIC_COSINE {
 		return fmt.Errorf("metric %d is not L2, inner product or cosine", metric)
 	}
 	return nil
@@ -75,11 +76,20 @@ func (p *Parameters) validate() error {
 	if listCount < 1 || listCount > MaxListCount {
 		return fmt.Errorf("list count %d is outside [1, %d]", listCount, MaxListCount)
 	}
-	if len(p.Mean) != p.Dimension || len(p.RankBiases) != listCount || len(p.CentroidCodes) != listCount*GetCodeDimension(p.Dimension) {
-		return fmt.Errorf("%d mean elements and %d centroid codes do not fit %d lists of dimension %d", len(p.Mean), len(p.CentroidCodes), listCount, p.Dimension)
+	if len(p.Mean) != p.Dimension || len(p.RankBiases) != listCount ||
+		len(p.CentroidCodes) != listCount*GetCodeDimension(p.Dimension) {
+		return fmt.Errorf(
+			"%d mean elements and %d centroid codes do not fit %d lists of dimension %d",
+			len(p.Mean),
+			len(p.CentroidCodes),
+			listCount,
+			p.Dimension,
+		)
 	}
 	isInvalid := func(value float32) bool { return !simd.IsFinite(value) }
-	if isInvalid(p.QueryNorm) || p.QueryNorm <= 0 || slices.ContainsFunc(slices.Concat(p.Mean, p.CentroidScales, p.RankBiases), isInvalid) || slices.Contains(p.CentroidCodes, -128) {
+	if isInvalid(p.QueryNorm) || p.QueryNorm <= 0 ||
+		slices.ContainsFunc(slices.Concat(p.Mean, p.CentroidScales, p.RankBiases), isInvalid) ||
+		slices.Contains(p.CentroidCodes, -128) {
 		return fmt.Errorf("the query norm %g, the mean or a centroid is out of range", p.QueryNorm)
 	}
 	if err := validateGroupSizes(p.GroupSizes, listCount); err != nil {
@@ -103,15 +113,23 @@ func validateGroupSizes(groupSizes []uint32, listCount int) error {
 }
 
 func (c *Calibration) validate() error {
-	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints || !simd.IsFinite(c.MedianContrast+c.ContrastExponent+c.TypicalDistance) {
-		return fmt.Errorf("calibration with %d rows, %d points, contrast %g and exponent %g is out of range", c.RowCount, len(c.Curve), c.MedianContrast, c.ContrastExponent)
+	if c.RowCount == 0 || len(c.Curve) == 0 || len(c.Curve) > maxCurvePoints ||
+		!simd.IsFinite(c.MedianContrast+c.ContrastExponent+c.TypicalDistance) {
+		return fmt.Errorf(
+			"calibration with %d rows, %d points, contrast %g and exponent %g is out of range",
+			c.RowCount,
+			len(c.Curve),
+			c.MedianContrast,
+			c.ContrastExponent,
+		)
 	}
 	if !(c.GroupFactor > 0) || !simd.IsFinite(c.GroupFactor) {
 		return fmt.Errorf("calibration has the group factor %g, expected a positive one", c.GroupFactor)
 	}
 	previous := CurvePoint{NeighborCount: 1, ProbeCount: 1}
 	for _, point := range c.Curve {
-		if !(point.NeighborCount > previous.NeighborCount && point.ProbeCount >= previous.ProbeCount) || !simd.IsFinite(point.NeighborCount+point.ProbeCount) {
+		if !(point.NeighborCount > previous.NeighborCount && point.ProbeCount >= previous.ProbeCount) ||
+			!simd.IsFinite(point.NeighborCount+point.ProbeCount) {
 			return fmt.Errorf("calibration point %v does not ascend from %v", point, previous)
 		}
 		previous = point

@@ -23,7 +23,15 @@ var (
 )
 
 func newMutation(seed int, schema *seguepb.Schema, operation record.Operation, rowCount int) record.Mutation {
-	return record.Mutation{Operation: operation, Rows: columnartest.FillRows(columnartest.NewRandom(seed), schema, record.NewBatch(schema, operation), rowCount)}
+	return record.Mutation{
+		Operation: operation,
+		Rows: columnartest.FillRows(
+			columnartest.NewRandom(seed),
+			schema,
+			record.NewBatch(schema, operation),
+			rowCount,
+		),
+	}
 }
 
 func encodeMutation(t testing.TB, codec record.Codec, schema *seguepb.Schema, mutation record.Mutation) []byte {
@@ -55,7 +63,11 @@ func TestGoldenFilesMatchTheEncoderAndDecode(t *testing.T) {
 		for _, operation := range operations {
 			mutation := newMutation(1, schema, operation, 5)
 			data := encodeMutation(t, codec, schema, mutation)
-			stored := columnartest.ReadGoldenFile(t, fmt.Sprintf("v%d.operation-%d.record", codec.Version(), operation), data)
+			stored := columnartest.ReadGoldenFile(
+				t,
+				fmt.Sprintf("v%d.operation-%d.record", codec.Version(), operation),
+				data,
+			)
 			requireDecodedMutation(t, mutation, schema, stored)
 			require.Equal(t, stored, data)
 		}
@@ -67,7 +79,12 @@ func TestAVersion1UpsertIsADeleteAndAnInsertOfTheSameKeys(t *testing.T) {
 	rows := newMutation(1, schema, record.Insert, 3).Rows
 	inserts := encodeMutation(t, codecs[0], schema, record.Mutation{Operation: record.Insert, Rows: rows})[format.HeaderSize:]
 	joinPayloads := func(deletedRows ...uint32) []byte {
-		deletes := encodeMutation(t, codecs[0], schema, record.Mutation{Operation: record.Delete, Rows: rows[:1].Select(deletedRows)})
+		deletes := encodeMutation(
+			t,
+			codecs[0],
+			schema,
+			record.Mutation{Operation: record.Delete, Rows: rows[:1].Select(deletedRows)},
+		)
 		return format.Seal(format.KindRecord, 1, append(deletes, inserts...))
 	}
 	upsert := encodeMutation(t, codecs[0], schema, record.Mutation{Operation: record.Upsert, Rows: rows})

@@ -33,7 +33,13 @@ func NewMemoryObjects(files [][]byte) []Object {
 // ReadRange reads a range that stored metadata names. A range outside the object is ErrCorrupt.
 func ReadRange(object Object, offset, length int) ([]byte, error) {
 	if offset < 0 || length < 0 || length > object.Size()-offset {
-		return nil, format.NewCorruptError(format.KindSegment, "%d bytes at offset %d exceed the object size %d", length, offset, object.Size())
+		return nil, format.NewCorruptError(
+			format.KindSegment,
+			"%d bytes at offset %d exceed the object size %d",
+			length,
+			offset,
+			object.Size(),
+		)
 	}
 	if length == 0 {
 		return nil, nil

@@ -68,7 +68,12 @@ func ValidateRows(collectionSchema *seguepb.Schema, rows column.Batch) error {
 }
 
 // FindColumnIndex returns the index in NewBatch of fieldID, whose type must agree with isVector.
-func FindColumnIndex(collectionSchema *seguepb.Schema, layout column.Batch, fieldID uint32, isVector bool) (int, error) {
+func FindColumnIndex(
+	collectionSchema *seguepb.Schema,
+	layout column.Batch,
+	fieldID uint32,
+	isVector bool,
+) (int, error) {
 	for index := range layout {
 		if layout[index].FieldID == fieldID && columnar.IsVectorField(collectionSchema, fieldID) == isVector {
 			return index, nil

@@ -106,7 +106,10 @@ func TestGoldenFilesMatchTheEncoderAndDecode(t *testing.T) {
 		require.NoError(t, err)
 		var stored [][]byte
 		for _, file := range files {
-			stored = append(stored, columnartest.ReadGoldenFile(t, fmt.Sprintf("v%d.%s", codec.Version(), file.Suffix), file.Data))
+			stored = append(
+				stored,
+				columnartest.ReadGoldenFile(t, fmt.Sprintf("v%d.%s", codec.Version(), file.Suffix), file.Data),
+			)
 		}
 		decoded, err := readRows(codec, schema, stored)
 		require.NoError(t, err)
@@ -146,7 +149,12 @@ func TestRangedReadsTransferOnlyTheRequestedValues(t *testing.T) {
 			byteCount = 0
 			values, err := reader.ReadVectorRange(embeddingFieldID, rowRange[0], rowRange[1])
 			require.NoError(t, err)
-			require.True(t, slices.Equal(vectors[rowRange[0]*dimension:rowRange[1]*dimension], values), "rows %v", rowRange)
+			require.True(
+				t,
+				slices.Equal(vectors[rowRange[0]*dimension:rowRange[1]*dimension], values),
+				"rows %v",
+				rowRange,
+			)
 			require.LessOrEqual(t, byteCount, 4*len(values)+64)
 		}
 		_, err = reader.ReadVectorRange(embeddingFieldID, 0, rowCount+1)

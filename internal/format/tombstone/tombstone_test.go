@@ -40,7 +40,11 @@ func newSet(seed, keyWidth, count int) tombstone.Set {
 func requireDecodedSet(t *testing.T, expected tombstone.Set, codec tombstone.Codec, data []byte) {
 	formatSet := func(set tombstone.Set) []string {
 		require.NoError(t, set.Keys.Validate(len(set.Positions)))
-		return slices.Sorted(slices.Values(columnartest.FormatRows(column.Batch{set.Keys, {Width: 8, Data: column.Cast[byte](set.Positions)}})))
+		return slices.Sorted(
+			slices.Values(
+				columnartest.FormatRows(column.Batch{set.Keys, {Width: 8, Data: column.Cast[byte](set.Positions)}}),
+			),
+		)
 	}
 	decoded, err := codec.Decode(data)
 	require.NoError(t, err)
@@ -59,7 +63,10 @@ func TestRandomSetsSurviveEncoding(t *testing.T) {
 
 func TestExtremeAndRepeatedKeysSurviveEncoding(t *testing.T) {
 	positions := []schema.Position{0, math.MaxUint64, schema.MaxChunkRows - 1, schema.MaxChunkRows, 1}
-	integers := tombstone.Set{Keys: column.Column{Width: 8, Data: column.Cast[byte]([]int64{math.MaxInt64, math.MinInt64, -1, 0, 0})}, Positions: positions}
+	integers := tombstone.Set{
+		Keys:      column.Column{Width: 8, Data: column.Cast[byte]([]int64{math.MaxInt64, math.MinInt64, -1, 0, 0})},
+		Positions: positions,
+	}
 	texts := tombstone.Set{Positions: positions}
 	for _, key := range []string{"ab", "", "a", "ab", "\xff\x00"} {
 		texts.Keys.Append([]byte(key))
@@ -74,7 +81,11 @@ func TestGoldenFilesMatchTheEncoderAndDecode(t *testing.T) {
 	for _, codec := range codecs {
 		for _, keyWidth := range keyWidths {
 			set := newSet(1, keyWidth, 20)
-			stored := columnartest.ReadGoldenFile(t, fmt.Sprintf("v%d.width-%d.tombstones", codec.Version(), keyWidth), codec.Encode(set))
+			stored := columnartest.ReadGoldenFile(
+				t,
+				fmt.Sprintf("v%d.width-%d.tombstones", codec.Version(), keyWidth),
+				codec.Encode(set),
+			)
 			requireDecodedSet(t, set, codec, stored)
 			require.Equal(t, stored, codec.Encode(set))
 		}

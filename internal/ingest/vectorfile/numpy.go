@@ -43,27 +43,51 @@ func newNumPyReader(file io.ReaderAt, size int64) (*Reader, error) {
 		headerStart, headerLength = 12, int(binary.LittleEndian.Uint32(prefix[8:]))
 	}
 	if headerLength > len(prefix)-headerStart {
-		return nil, fmt.Errorf("the NumPy header has %d bytes, expected at most %d", headerLength, len(prefix)-headerStart)
+		return nil, fmt.Errorf(
+			"the NumPy header has %d bytes, expected at most %d",
+			headerLength,
+			len(prefix)-headerStart,
+		)
 	}
 	header := string(bytes.TrimSpace(prefix[headerStart : headerStart+headerLength]))
-	descriptor, order, shape := descriptorPattern.FindStringSubmatch(header), orderPattern.FindStringSubmatch(header), shapePattern.FindStringSubmatch(header)
+	descriptor, order, shape := descriptorPattern.FindStringSubmatch(
+		header,
+	), orderPattern.FindStringSubmatch(
+		header,
+	), shapePattern.FindStringSubmatch(
+		header,
+	)
 	switch {
 	case descriptor == nil:
-		return nil, fmt.Errorf("the dtype in %.200s is not a float or a signed integer type; convert it with numpy.stack(array).astype('float32')", header)
+		return nil, fmt.Errorf(
+			"the dtype in %.200s is not a float or a signed integer type; convert it with numpy.stack(array).astype('float32')",
+			header,
+		)
 	case order == nil || shape == nil:
 		return nil, fmt.Errorf("the shape in %.200s is not (rows, dimension); reshape the array to two axes", header)
 	}
 	reader := &Reader{
-		file: file, dataOffset: int64(headerStart + headerLength), isColumnMajor: order[1] == "True",
-		element: elementType{kind: descriptor[2][0], size: int(descriptor[2][1] - '0'), isBigEndian: descriptor[1] == ">"},
+		file:          file,
+		dataOffset:    int64(headerStart + headerLength),
+		isColumnMajor: order[1] == "True",
+		element: elementType{
+			kind:        descriptor[2][0],
+			size:        int(descriptor[2][1] - '0'),
+			isBigEndian: descriptor[1] == ">",
+		},
 	}
 	reader.RowCount, _ = strconv.ParseInt(shape[1], 10, 64)
 	if reader.Dimension, _ = strconv.Atoi(shape[2]); reader.Dimension < 1 || reader.Dimension > maxDimension {
 		return nil, fmt.Errorf("the dimension is %d, outside [1, %d]", reader.Dimension, maxDimension)
 	}
 	if expected := reader.RowCount * int64(reader.Dimension*reader.element.size); expected != size-reader.dataOffset {
-		return nil, fmt.Errorf("the shape (%d, %d) needs %d bytes of data, and the file has %d: it is truncated or holds several arrays",
-			reader.RowCount, reader.Dimension, expected, size-reader.dataOffset)
+		return nil, fmt.Errorf(
+			"the shape (%d, %d) needs %d bytes of data, and the file has %d: it is truncated or holds several arrays",
+			reader.RowCount,
+			reader.Dimension,
+			expected,
+			size-reader.dataOffset,
+		)
 	}
 	return reader, nil
 }

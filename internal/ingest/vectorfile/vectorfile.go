@@ -57,12 +57,21 @@ func newFvecsReader(file io.ReaderAt, size int64) (*Reader, error) {
 	}
 	reader.Dimension = int(int32(binary.LittleEndian.Uint32(header[:])))
 	if reader.Dimension < 1 || reader.Dimension > maxDimension {
-		return nil, fmt.Errorf("row 1: the dimension is %d, outside [1, %d]; this is not an fvecs file", reader.Dimension, maxDimension)
+		return nil, fmt.Errorf(
+			"row 1: the dimension is %d, outside [1, %d]; this is not an fvecs file",
+			reader.Dimension,
+			maxDimension,
+		)
 	}
 	rowSize := int64(4 + 4*reader.Dimension)
 	if reader.RowCount = size / rowSize; size%rowSize != 0 {
-		return nil, fmt.Errorf("row %d has %d bytes, expected %d: the file is truncated, or not every row has dimension %d",
-			reader.RowCount+1, size%rowSize, rowSize, reader.Dimension)
+		return nil, fmt.Errorf(
+			"row %d has %d bytes, expected %d: the file is truncated, or not every row has dimension %d",
+			reader.RowCount+1,
+			size%rowSize,
+			rowSize,
+			reader.Dimension,
+		)
 	}
 	return reader, nil
 }
@@ -92,7 +101,12 @@ func (r *Reader) ReadRows(first int64, count int) ([]float32, error) {
 	}
 	for row := range count {
 		if dimension := int32(math.Float32bits(values[row*stride])); int(dimension) != r.Dimension {
-			return nil, fmt.Errorf("row %d: the dimension is %d, expected %d", first+int64(row)+1, dimension, r.Dimension)
+			return nil, fmt.Errorf(
+				"row %d: the dimension is %d, expected %d",
+				first+int64(row)+1,
+				dimension,
+				r.Dimension,
+			)
 		}
 		copy(values[row*r.Dimension:], values[row*stride+1:(row+1)*stride])
 	}

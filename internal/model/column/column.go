@@ -143,7 +143,13 @@ func (c *Column) Select(rows []uint32) Column {
 // Validate checks that the column holds rowCount rows and that every accessor stays in bounds.
 func (c *Column) Validate(rowCount int) error {
 	if c.Width < 0 || c.Len() != rowCount || c.Width > 0 && len(c.Data)%c.Width != 0 {
-		return fmt.Errorf("field %d: %d bytes at width %d do not hold %d rows", c.FieldID, len(c.Data), c.Width, rowCount)
+		return fmt.Errorf(
+			"field %d: %d bytes at width %d do not hold %d rows",
+			c.FieldID,
+			len(c.Data),
+			c.Width,
+			rowCount,
+		)
 	}
 	if len(c.Nulls) != 0 && len(c.Nulls) != rowCount {
 		return fmt.Errorf("field %d: %d null flags for %d rows", c.FieldID, len(c.Nulls), rowCount)
@@ -160,7 +166,13 @@ func (c *Column) Validate(rowCount int) error {
 
 // FromProto returns a column that aliases data.
 func FromProto(data *seguepb.ColumnData) Column {
-	return Column{FieldID: data.GetFieldId(), Width: int(data.GetWidth()), Data: data.GetData(), Offsets: data.GetOffsets(), Nulls: data.GetNulls()}
+	return Column{
+		FieldID: data.GetFieldId(),
+		Width:   int(data.GetWidth()),
+		Data:    data.GetData(),
+		Offsets: data.GetOffsets(),
+		Nulls:   data.GetNulls(),
+	}
 }
 
 // CompareKeys orders two rows of primary key columns: integers by value, strings by bytes.

@@ -130,7 +130,11 @@ func checkDynamicKeys(collection *seguepb.Schema, text []byte) error {
 // FormatArray checks the elements of one row of an array field, and returns the row's column encoding.
 func FormatArray(field *seguepb.Field, elements *column.Column) ([]byte, error) {
 	if elements.Len() > int(field.GetMaxCapacity()) {
-		return nil, fmt.Errorf("the array has %d elements, and max_capacity is %d", elements.Len(), field.GetMaxCapacity())
+		return nil, fmt.Errorf(
+			"the array has %d elements, and max_capacity is %d",
+			elements.Len(),
+			field.GetMaxCapacity(),
+		)
 	}
 	elementField := GetElementField(field)
 	text := append(make([]byte, 0, len(elements.Data)+3*elements.Len()+2), '[')

@@ -84,7 +84,12 @@ func Dial(config Config) (*Client, error) {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			Backoff: backoff.Config{
+				BaseDelay:  50 * time.Millisecond,
+				Multiplier: 1.6,
+				Jitter:     0.2,
+				MaxDelay:   time.Second,
+			},
 			MinConnectTimeout: 5 * time.Second,
 		}))
 	if err != nil {
@@ -121,7 +126,14 @@ func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 			retryDuration += retryInterval + min(time.Since(startTime), c.config.RetryTimeout/minRetryCount)
 		}
 		if onRetry != nil && retryDuration >= retryReportDelay {
-			onRetry(fmt.Sprintf("retrying %s for up to %s: %s", c.config.Endpoint, c.config.RetryTimeout, status.Convert(err).Message()))
+			onRetry(
+				fmt.Sprintf(
+					"retrying %s for up to %s: %s",
+					c.config.Endpoint,
+					c.config.RetryTimeout,
+					status.Convert(err).Message(),
+				),
+			)
 			onRetry = nil
 		}
 		if retryDuration > c.config.RetryTimeout || syncutil.SleepOrError(ctx, retryInterval) != nil {
@@ -132,7 +144,8 @@ func callWithRetry[Request, Response any](ctx context.Context, c *Client,
 
 // withAttemptTimeout turns a slow attempt into UNAVAILABLE. A proxy may have forwarded it to a leader that
 // is paused or cut off, and the next attempt reaches the successor.
-func withAttemptTimeout[Request any](method func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error),
+func withAttemptTimeout[Request any](
+	method func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error),
 ) func(context.Context, Request, ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
 	return func(ctx context.Context, request Request, options ...grpc.CallOption) (*seguepb.ClusterStatus, error) {
 		attemptContext, cancel := context.WithTimeout(ctx, quickCallTimeout)
@@ -151,7 +164,10 @@ func (c *Client) GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error) 
 }
 
 // WaitForStatus polls the status until done returns true. It returns the last status that it read.
-func (c *Client) WaitForStatus(ctx context.Context, done func(*seguepb.ClusterStatus) bool) (*seguepb.ClusterStatus, error) {
+func (c *Client) WaitForStatus(
+	ctx context.Context,
+	done func(*seguepb.ClusterStatus) bool,
+) (*seguepb.ClusterStatus, error) {
 	var last *seguepb.ClusterStatus
 	for {
 		current, err := c.GetStatus(ctx)
@@ -185,7 +201,12 @@ func (c *Client) RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.C
 
 // CancelDrain withdraws the nodes' drain requests and their permits.
 func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
-	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true})
+	return callWithRetry(
+		ctx,
+		c,
+		withAttemptTimeout(c.service.DrainNodes),
+		&seguepb.DrainNodesRequest{NodeIds: nodeIDs, Cancel: true},
+	)
 }
 
 // DrainNodes requests drain permits and returns when every node has received one. It fails, after
@@ -263,12 +284,22 @@ func (c *Client) SetConversionPaused(ctx context.Context, paused bool) (*seguepb
 
 // SetConversionLimit caps the bandwidth of conversion. A bytesPerSecond of 0 removes the cap.
 func (c *Client) SetConversionLimit(ctx context.Context, bytesPerSecond uint64) (*seguepb.ClusterStatus, error) {
-	return callWithRetry(ctx, c, c.service.SetConversion, &seguepb.SetConversionRequest{LimitBytesPerSecond: &bytesPerSecond})
+	return callWithRetry(
+		ctx,
+		c,
+		c.service.SetConversion,
+		&seguepb.SetConversionRequest{LimitBytesPerSecond: &bytesPerSecond},
+	)
 }
 
 // CreateSnapshot returns when the snapshot holds every write acknowledged before the call.
 func (c *Client) CreateSnapshot(ctx context.Context, name, collectionName string) error {
-	_, err := callWithRetry(ctx, c, c.service.CreateSnapshot, &seguepb.SnapshotRequest{Name: name, CollectionName: collectionName})
+	_, err := callWithRetry(
+		ctx,
+		c,
+		c.service.CreateSnapshot,
+		&seguepb.SnapshotRequest{Name: name, CollectionName: collectionName},
+	)
 	return err
 }
 
@@ -280,7 +311,12 @@ func (c *Client) ListSnapshots(ctx context.Context) ([]*seguepb.SnapshotStatus, 
 
 // RestoreSnapshot copies a snapshot into the new collection targetCollectionName.
 func (c *Client) RestoreSnapshot(ctx context.Context, name, targetCollectionName string) error {
-	_, err := callWithRetry(ctx, c, c.service.RestoreSnapshot, &seguepb.SnapshotRequest{Name: name, CollectionName: targetCollectionName})
+	_, err := callWithRetry(
+		ctx,
+		c,
+		c.service.RestoreSnapshot,
+		&seguepb.SnapshotRequest{Name: name, CollectionName: targetCollectionName},
+	)
 	return err
 }
 

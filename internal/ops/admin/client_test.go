@@ -25,19 +25,32 @@ type scriptedServer struct {
 	respond   func(ctx context.Context, callNumber int32, request any) (*seguepb.ClusterStatus, error)
 }
 
-func (s *scriptedServer) GetStatus(ctx context.Context, request *seguepb.GetStatusRequest) (*seguepb.ClusterStatus, error) {
+func (s *scriptedServer) GetStatus(
+	ctx context.Context,
+	request *seguepb.GetStatusRequest,
+) (*seguepb.ClusterStatus, error) {
 	return s.respond(ctx, s.callCount.Add(1), request)
 }
 
-func (s *scriptedServer) FinalizeUpgrade(ctx context.Context, request *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
+func (s *scriptedServer) FinalizeUpgrade(
+	ctx context.Context,
+	request *seguepb.FinalizeUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
 	return s.respond(ctx, s.callCount.Add(1), request)
 }
 
-func (s *scriptedServer) DrainNodes(ctx context.Context, request *seguepb.DrainNodesRequest) (*seguepb.ClusterStatus, error) {
+func (s *scriptedServer) DrainNodes(
+	ctx context.Context,
+	request *seguepb.DrainNodesRequest,
+) (*seguepb.ClusterStatus, error) {
 	return s.respond(ctx, s.callCount.Add(1), request)
 }
 
-func dialScriptedServer(t *testing.T, config Config, respond func(context.Context, int32, any) (*seguepb.ClusterStatus, error)) *Client {
+func dialScriptedServer(
+	t *testing.T,
+	config Config,
+	respond func(context.Context, int32, any) (*seguepb.ClusterStatus, error),
+) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
@@ -52,18 +65,26 @@ func dialScriptedServer(t *testing.T, config Config, respond func(context.Contex
 }
 
 func TestCallsCarryTheTokenAndRetryOnlyDuringAFailover(t *testing.T) {
-	client := dialScriptedServer(t, Config{Token: "secret"}, func(ctx context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
-		if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) != 1 || values[0] != base64.StdEncoding.EncodeToString([]byte("secret")) {
-			return nil, status.Error(codes.Unauthenticated, "wrong token")
-		}
-		switch callNumber {
-		case 1, 2:
-			return nil, status.Error(codes.Unavailable, "no leader")
-		case 4:
-			return nil, status.Error(codes.FailedPrecondition, "node query-1 is old")
-		}
-		return &seguepb.ClusterStatus{Gate: "open"}, nil
-	})
+	client := dialScriptedServer(
+		t,
+		Config{Token: "secret"},
+		func(ctx context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
+			if values := metadata.ValueFromIncomingContext(
+				ctx,
+				"authorization",
+			); len(values) != 1 ||
+				values[0] != base64.StdEncoding.EncodeToString([]byte("secret")) {
+				return nil, status.Error(codes.Unauthenticated, "wrong token")
+			}
+			switch callNumber {
+			case 1, 2:
+				return nil, status.Error(codes.Unavailable, "no leader")
+			case 4:
+				return nil, status.Error(codes.FailedPrecondition, "node query-1 is old")
+			}
+			return &seguepb.ClusterStatus{Gate: "open"}, nil
+		},
+	)
 	cluster, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "open", cluster.GetGate())
@@ -92,28 +113,43 @@ func TestAttemptsOfOneCallShareAnIdempotencyKey(t *testing.T) {
 }
 
 func TestRetriesEndAfterTheRetryTimeout(t *testing.T) {
-	client := dialScriptedServer(t, Config{RetryTimeout: time.Millisecond}, func(context.Context, int32, any) (*seguepb.ClusterStatus, error) {
-		return nil, status.Error(codes.Unavailable, "no leader")
-	})
+	client := dialScriptedServer(
+		t,
+		Config{RetryTimeout: time.Millisecond},
+		func(context.Context, int32, any) (*seguepb.ClusterStatus, error) {
+			return nil, status.Error(codes.Unavailable, "no leader")
+		},
+	)
 	_, err := client.GetStatus(t.Context())
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 
 func TestDrainNodesRepeatsALostRequestAndFailsForARestartedNode(t *testing.T) {
 	var repeated atomic.Pointer[seguepb.DrainNodesRequest]
-	client := dialScriptedServer(t, Config{}, func(_ context.Context, callNumber int32, request any) (*seguepb.ClusterStatus, error) {
-		first := &seguepb.NodeStatus{Registration: &seguepb.NodeRegistration{Id: "first", Incarnation: 1}, DrainRequested: true, DrainBlocker: "blocker"}
-		second := &seguepb.NodeStatus{Registration: &seguepb.NodeRegistration{Id: "second", Incarnation: 2}, DrainRequested: true}
-		if callNumber > 1 {
-			// A new leader knows no request, and the second node has restarted.
-			first.DrainRequested, first.DrainBlocker, second.DrainRequested, second.Registration.Incarnation = false, "", false, 3
-			if drain, isDrain := request.(*seguepb.DrainNodesRequest); isDrain {
-				repeated.Store(drain)
-				first.DrainPermitted = true
+	client := dialScriptedServer(
+		t,
+		Config{},
+		func(_ context.Context, callNumber int32, request any) (*seguepb.ClusterStatus, error) {
+			first := &seguepb.NodeStatus{
+				Registration:   &seguepb.NodeRegistration{Id: "first", Incarnation: 1},
+				DrainRequested: true,
+				DrainBlocker:   "blocker",
 			}
-		}
-		return &seguepb.ClusterStatus{Nodes: []*seguepb.NodeStatus{first, second}}, nil
-	})
+			second := &seguepb.NodeStatus{
+				Registration:   &seguepb.NodeRegistration{Id: "second", Incarnation: 2},
+				DrainRequested: true,
+			}
+			if callNumber > 1 {
+				// A new leader knows no request, and the second node has restarted.
+				first.DrainRequested, first.DrainBlocker, second.DrainRequested, second.Registration.Incarnation = false, "", false, 3
+				if drain, isDrain := request.(*seguepb.DrainNodesRequest); isDrain {
+					repeated.Store(drain)
+					first.DrainPermitted = true
+				}
+			}
+			return &seguepb.ClusterStatus{Nodes: []*seguepb.NodeStatus{first, second}}, nil
+		},
+	)
 	var blockers []string
 	addBlocker := func(node *seguepb.NodeStatus) { blockers = append(blockers, node.GetDrainBlocker()) }
 	err := client.DrainNodes(t.Context(), []string{"first", "second", "unlisted"}, addBlocker)
@@ -127,8 +163,20 @@ func TestDrainNodesRepeatsALostRequestAndFailsForARestartedNode(t *testing.T) {
 func TestReportHasTheDocumentedFields(t *testing.T) {
 	ranges := map[string]*seguepb.VersionRange{"segment": {Min: 1, Max: 2}}
 	encoded, err := json.Marshal(NewReport(&seguepb.ClusterStatus{
-		Gate: "open", RollbackAllowed: true, Storage: &seguepb.StorageStatus{SegmentCounts: map[uint32]uint64{1: 12, 2: 0}},
-		Nodes: []*seguepb.NodeStatus{{Registration: &seguepb.NodeRegistration{Id: "query-1", Role: "query", Generation: 2, ReadVersions: ranges, WriteVersions: ranges}}},
+		Gate:            "open",
+		RollbackAllowed: true,
+		Storage:         &seguepb.StorageStatus{SegmentCounts: map[uint32]uint64{1: 12, 2: 0}},
+		Nodes: []*seguepb.NodeStatus{
+			{
+				Registration: &seguepb.NodeRegistration{
+					Id:            "query-1",
+					Role:          "query",
+					Generation:    2,
+					ReadVersions:  ranges,
+					WriteVersions: ranges,
+				},
+			},
+		},
 	}))
 	require.NoError(t, err)
 	for _, expected := range []string{
@@ -141,10 +189,16 @@ func TestReportHasTheDocumentedFields(t *testing.T) {
 }
 
 func TestPlanUpgradeFollowsTheStages(t *testing.T) {
-	node := &seguepb.NodeStatus{Registration: &seguepb.NodeRegistration{Id: "query-1", Generation: 1}, DrainBlocker: "no replica"}
+	node := &seguepb.NodeStatus{
+		Registration: &seguepb.NodeRegistration{Id: "query-1", Generation: 1},
+		DrainBlocker: "no replica",
+	}
 	cluster := &seguepb.ClusterStatus{
-		Gate: "open", WriteGeneration: 1, Nodes: []*seguepb.NodeStatus{node}, FinalizeBlockers: []string{"query-1 is old"},
-		Storage: &seguepb.StorageStatus{Converted: true},
+		Gate:             "open",
+		WriteGeneration:  1,
+		Nodes:            []*seguepb.NodeStatus{node},
+		FinalizeBlockers: []string{"query-1 is old"},
+		Storage:          &seguepb.StorageStatus{Converted: true},
 	}
 	listDone := func() (done []bool) {
 		for _, step := range PlanUpgrade(cluster) {
@@ -165,12 +219,16 @@ func TestPlanUpgradeFollowsTheStages(t *testing.T) {
 }
 
 func TestStatusIsRetriedAfterAnAttemptTimesOut(t *testing.T) {
-	client := dialScriptedServer(t, Config{}, func(_ context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
-		if callNumber == 1 {
-			return nil, status.Error(codes.DeadlineExceeded, "the leader is paused")
-		}
-		return &seguepb.ClusterStatus{Gate: "open"}, nil
-	})
+	client := dialScriptedServer(
+		t,
+		Config{},
+		func(_ context.Context, callNumber int32, _ any) (*seguepb.ClusterStatus, error) {
+			if callNumber == 1 {
+				return nil, status.Error(codes.DeadlineExceeded, "the leader is paused")
+			}
+			return &seguepb.ClusterStatus{Gate: "open"}, nil
+		},
+	)
 	cluster, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "open", cluster.GetGate())

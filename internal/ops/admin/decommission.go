@@ -72,8 +72,11 @@ func (c *Client) requestDecommission(ctx context.Context, nodeIDs []string) (*se
 		return node.GetDrainRequested() && !node.GetDecommissionRequested()
 	}
 	if err == nil && slices.ContainsFunc(nodeIDs, isIgnored) {
-		return nil, fmt.Errorf("%w: the leading coordinator is too old to decommission nodes, and drains them instead; "+
-			"run `seguectl node drain --cancel ID...`", ErrRefused)
+		return nil, fmt.Errorf(
+			"%w: the leading coordinator is too old to decommission nodes, and drains them instead; "+
+				"run `seguectl node drain --cancel ID...`",
+			ErrRefused,
+		)
 	}
 	return current, err
 }

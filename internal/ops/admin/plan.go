@@ -50,8 +50,11 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 		}
 	}
 	step.Done = len(oldNodeIDs) == 0
-	step.Action = fmt.Sprintf("start the nodes of each new role (docs/upgrade.md), then send SIGTERM to each old node and, "+
-		"unless its role is retired, start it on generation %d when it exits", target)
+	step.Action = fmt.Sprintf(
+		"start the nodes of each new role (docs/upgrade.md), then send SIGTERM to each old node and, "+
+			"unless its role is retired, start it on generation %d when it exits",
+		target,
+	)
 	if !step.Done {
 		step.Action += ": " + strings.Join(oldNodeIDs, " ")
 	}
@@ -65,10 +68,17 @@ func planRestart(cluster *seguepb.ClusterStatus, target format.Generation) Step 
 func planConversion(cluster *seguepb.ClusterStatus, isFinalized bool) Step {
 	const pausedBlocker, pausedRemedy = "conversion is paused", "; run `seguectl conversion resume`"
 	storage := cluster.GetStorage()
-	step := Step{Name: "convert", Blockers: []string{}, Action: "wait for compaction to rewrite and delete the old files"}
+	step := Step{
+		Name:     "convert",
+		Blockers: []string{},
+		Action:   "wait for compaction to rewrite and delete the old files",
+	}
 	switch {
 	case !isFinalized:
-		step.Blockers = append(step.Blockers, fmt.Sprintf("the gate is %s at generation %d", cluster.GetGate(), cluster.GetWriteGeneration()))
+		step.Blockers = append(
+			step.Blockers,
+			fmt.Sprintf("the gate is %s at generation %d", cluster.GetGate(), cluster.GetWriteGeneration()),
+		)
 	case storage.GetConverted():
 		step.Done = true
 	default:

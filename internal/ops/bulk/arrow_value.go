@@ -182,7 +182,10 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		})
 	case *array.Struct:
 		return formatArrowMembers(output, "{}", values.NumField(), func(output []byte, index int) ([]byte, error) {
-			output = append(jsonvalue.AppendString(output, values.DataType().(*arrow.StructType).Field(index).Name), ':')
+			output = append(
+				jsonvalue.AppendString(output, values.DataType().(*arrow.StructType).Field(index).Name),
+				':',
+			)
 			return formatArrowValue(output, values.Field(index), row)
 		})
 	}
@@ -254,7 +257,12 @@ func formatFiniteFloat(output []byte, value float64) ([]byte, error) {
 	return jsonvalue.AppendFloat(output, value, 64), nil
 }
 
-func formatArrowMembers(output []byte, brackets string, count int, formatMember func(output []byte, index int) ([]byte, error)) (_ []byte, err error) {
+func formatArrowMembers(
+	output []byte,
+	brackets string,
+	count int,
+	formatMember func(output []byte, index int) ([]byte, error),
+) (_ []byte, err error) {
 	output = append(output, brackets[0])
 	for index := range count {
 		if index > 0 {

@@ -38,10 +38,18 @@ type rowBuilder struct {
 }
 
 func newRowBuilder(collectionSchema *seguepb.Schema, generatesKeys bool) *rowBuilder {
-	builder := &rowBuilder{schema: collectionSchema, rows: schema.NewBatch(collectionSchema), generatesKeys: generatesKeys, targetsByName: map[string]*target{}}
+	builder := &rowBuilder{
+		schema:        collectionSchema,
+		rows:          schema.NewBatch(collectionSchema),
+		generatesKeys: generatesKeys,
+		targetsByName: map[string]*target{},
+	}
 	builder.targets = make([]target, len(builder.rows))
 	for index := range builder.rows {
-		builder.targets[index] = target{schema.FindField(collectionSchema, builder.rows[index].FieldID), &builder.rows[index]}
+		builder.targets[index] = target{
+			schema.FindField(collectionSchema, builder.rows[index].FieldID),
+			&builder.rows[index],
+		}
 		builder.targetsByName[builder.targets[index].field.GetName()] = &builder.targets[index]
 	}
 	return builder
@@ -60,7 +68,10 @@ func (b *rowBuilder) findTarget(name string) (*target, error) {
 	found := b.targetsByName[name]
 	switch {
 	case found == nil && b.targetsByName[dynamicFieldName] == nil:
-		return nil, fmt.Errorf("field %.255q: the collection has no such field and no dynamic field; see --rename and --ignore", name)
+		return nil, fmt.Errorf(
+			"field %.255q: the collection has no such field and no dynamic field; see --rename and --ignore",
+			name,
+		)
 	case found == nil:
 		return nil, nil
 	case found.field.GetPrimaryKey() && b.generatesKeys:
@@ -126,7 +137,13 @@ func (b *rowBuilder) finishRow(rowNumber int64) error {
 		case field.GetNullable():
 			output.values.AppendNull()
 		default:
-			return &RowError{rowNumber, newFieldError(field, errors.New("the value is absent or null, and the field is not nullable and has no default"))}
+			return &RowError{
+				rowNumber,
+				newFieldError(
+					field,
+					errors.New("the value is absent or null, and the field is not nullable and has no default"),
+				),
+			}
 		}
 	}
 	b.rowNumbers = append(b.rowNumbers, rowNumber)

@@ -30,7 +30,11 @@ func resolveFormat(format Format, path string) (Format, error) {
 	formats := []Format{Parquet, JSONLines, NumPy, Fvecs}
 	if format == "" {
 		if format = formatsByExtension[strings.ToLower(filepath.Ext(path))]; format == "" {
-			return "", fmt.Errorf("the extension %q names no format; pass --format with one of %v", filepath.Ext(path), formats)
+			return "", fmt.Errorf(
+				"the extension %q names no format; pass --format with one of %v",
+				filepath.Ext(path),
+				formats,
+			)
 		}
 	}
 	if !slices.Contains(formats, format) {

@@ -89,14 +89,25 @@ func TestAnInterruptedImportWithoutKeysCanBeRepeated(t *testing.T) {
 
 func TestASecondFileWithoutKeysDoesNotReplaceTheFirst(t *testing.T) {
 	service := &memoryService{}
-	require.NoError(t, service.importFile(t, writeInput(t, "a.fvecs", string(vectorfile.AppendFvecs(nil, []float32{1, 2}, 1)))))
+	require.NoError(
+		t,
+		service.importFile(t, writeInput(t, "a.fvecs", string(vectorfile.AppendFvecs(nil, []float32{1, 2}, 1)))),
+	)
 	second := writeInput(t, "b.fvecs", string(vectorfile.AppendFvecs(nil, []float32{3}, 1)))
 	require.ErrorContains(t, service.importFile(t, second), "--first-key")
-	_, err := Import(t.Context(), service, ImportOptions{Collection: "items", Paths: []string{second}, FirstKey: new(int64(2))})
+	_, err := Import(
+		t.Context(),
+		service,
+		ImportOptions{Collection: "items", Paths: []string{second}, FirstKey: new(int64(2))},
+	)
 	require.NoError(t, err)
 	copied := &memoryService{}
 	require.NoError(t, copied.importFile(t, service.exportFile(t, "rows.npy")))
-	require.Equal(t, string(vectorfile.AppendFvecs(nil, []float32{1, 2, 3}, 1)), bulktest.ReadFile(t, copied.exportFile(t, "rows.fvecs")))
+	require.Equal(
+		t,
+		string(vectorfile.AppendFvecs(nil, []float32{1, 2, 3}, 1)),
+		bulktest.ReadFile(t, copied.exportFile(t, "rows.fvecs")),
+	)
 }
 
 func TestABadRowIsReportedByFileRowAndField(t *testing.T) {
@@ -115,7 +126,17 @@ func TestABadRowIsReportedByFileRowAndField(t *testing.T) {
 		`"vector":[1,2,3,4],"tiny":128`:                 `field "tiny": the value 128 is outside the range of Int8`,
 		`"vector":[1,2,3,4],"weights":[1,2,3]`:          `field "weights": the array has 3 elements`,
 	} {
-		text := bulktest.FormatRows(0, 50, 1, false) + "\n{" + required + "," + members + "}\n" + bulktest.FormatRows(200, 300, 1, false) + "invalid\n"
+		text := bulktest.FormatRows(
+			0,
+			50,
+			1,
+			false,
+		) + "\n{" + required + "," + members + "}\n" + bulktest.FormatRows(
+			200,
+			300,
+			1,
+			false,
+		) + "invalid\n"
 		path, service := bulktest.WriteFile(t, text, false, false), &memoryService{}
 		require.ErrorContains(t, service.importFile(t, path), path+": row 52: "+expected)
 		require.LessOrEqual(t, len(service.rowsByKey), 50, "no row after the bad one is sent")
@@ -124,13 +145,33 @@ func TestABadRowIsReportedByFileRowAndField(t *testing.T) {
 
 func TestJSONLinesAsOtherProgramsSaveIt(t *testing.T) {
 	service := &memoryService{}
-	require.NoError(t, service.importFile(t, writeInput(t, "rows.NDJSON", "\ufeff\r\n{ \"vector\": [ 1, 2E0 ], \"id\": 3.0 }\r\n \r\n{\"id\":4,\"vector\":[0,1],\"$meta\":{\"a\":1},\"b\":2}")))
-	require.Equal(t, `{"id":3,"vector":[1.0,2.0]}`+"\n"+`{"id":4,"vector":[0.0,1.0],"a":1,"b":2}`+"\n", service.exportText(t))
+	require.NoError(
+		t,
+		service.importFile(
+			t,
+			writeInput(
+				t,
+				"rows.NDJSON",
+				"\ufeff\r\n{ \"vector\": [ 1, 2E0 ], \"id\": 3.0 }\r\n \r\n{\"id\":4,\"vector\":[0,1],\"$meta\":{\"a\":1},\"b\":2}",
+			),
+		),
+	)
+	require.Equal(
+		t,
+		`{"id":3,"vector":[1.0,2.0]}`+"\n"+`{"id":4,"vector":[0.0,1.0],"a":1,"b":2}`+"\n",
+		service.exportText(t),
+	)
 }
 
 func TestAnAbsentValueTakesTheDefault(t *testing.T) {
 	text, service := bulktest.FormatRows(0, 20, 1, false), &memoryService{}
-	require.NoError(t, service.importFile(t, bulktest.WriteFile(t, regexp.MustCompile(`"rank":7,`).ReplaceAllString(text, ""), false, false)))
+	require.NoError(
+		t,
+		service.importFile(
+			t,
+			bulktest.WriteFile(t, regexp.MustCompile(`"rank":7,`).ReplaceAllString(text, ""), false, false),
+		),
+	)
 	require.Equal(t, text, service.exportText(t))
 }
 
@@ -173,7 +214,10 @@ func TestParquetFromOtherPrograms(t *testing.T) {
 
 func TestAFailedExportKeepsThePreviousFile(t *testing.T) {
 	service := &memoryService{}
-	require.NoError(t, service.importFile(t, bulktest.WriteFile(t, bulktest.FormatRows(0, 600, 1, false), false, false)))
+	require.NoError(
+		t,
+		service.importFile(t, bulktest.WriteFile(t, bulktest.FormatRows(0, 600, 1, false), false, false)),
+	)
 	for _, format := range []Format{Parquet, JSONLines, NumPy} {
 		var callCount atomic.Int32
 		path := writeInput(t, fmt.Sprint("rows.", format), "previous")
@@ -183,7 +227,11 @@ func TestAFailedExportKeepsThePreviousFile(t *testing.T) {
 			}
 			return nil
 		}
-		_, err := Export(t.Context(), service, ExportOptions{Collection: "items", Path: path, VectorField: map[Format]string{NumPy: "vector"}[format]})
+		_, err := Export(
+			t.Context(),
+			service,
+			ExportOptions{Collection: "items", Path: path, VectorField: map[Format]string{NumPy: "vector"}[format]},
+		)
 		require.ErrorContains(t, err, "interrupted")
 		require.Equal(t, "previous", bulktest.ReadFile(t, path))
 		entries, err := os.ReadDir(filepath.Dir(path))
@@ -212,7 +260,12 @@ func FuzzJSONLines(f *testing.F) {
 	f.Add([]byte(text))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzztest.LimitAllocation(t, len(data))
-		if input, err := newJSONSource(bytes.NewReader(data), int64(len(data)), "absent", &ImportOptions{}); err == nil {
+		if input, err := newJSONSource(
+			bytes.NewReader(data),
+			int64(len(data)),
+			"absent",
+			&ImportOptions{},
+		); err == nil {
 			decodeAll(t, service, input)
 		}
 	})
@@ -248,7 +301,11 @@ func TestASecondFileWithTheSameFirstRowsDoesNotReplaceTheFirst(t *testing.T) {
 		service := &memoryService{}
 		importVectors := func(lastValue float32) (string, error) {
 			text := string(vectorfile.AppendFvecs(nil, append(make([]float32, equalCount), lastValue), 1))
-			return text, service.importWithOptions(t, ImportOptions{FirstKey: new(int64(0))}, writeInput(t, "a.fvecs", text))
+			return text, service.importWithOptions(
+				t,
+				ImportOptions{FirstKey: new(int64(0))},
+				writeInput(t, "a.fvecs", text),
+			)
 		}
 		expected, err := importVectors(1)
 		require.NoError(t, err)

@@ -70,7 +70,10 @@ func (c *client) addProgress(rowCount int, fraction float64) {
 func (c *client) recordAttempt(err error, elapsed time.Duration) (shouldRetry bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.ResourceExhausted {
+	if code := status.Code(
+		err,
+	); code != codes.Unavailable && code != codes.DeadlineExceeded &&
+		code != codes.ResourceExhausted {
 		c.hasAnswered = true
 		return false
 	}
@@ -146,7 +149,12 @@ func (c *collection) getMetric(fieldName string) string {
 }
 
 func (c *client) describeCollection(ctx context.Context, name string) (*collection, error) {
-	description, err := callWithRetry(ctx, c, c.service.DescribeCollection, &milvuspb.DescribeCollectionRequest{CollectionName: name})
+	description, err := callWithRetry(
+		ctx,
+		c,
+		c.service.DescribeCollection,
+		&milvuspb.DescribeCollectionRequest{CollectionName: name},
+	)
 	if err != nil {
 		return nil, err
 	}

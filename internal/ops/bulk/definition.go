@@ -83,13 +83,25 @@ func (c *client) readDefinition(ctx context.Context, source *collection) (*defin
 	if err != nil {
 		return nil, err
 	}
-	result := &definition{Schema: schemaText, ShardCount: description.GetShardsNum(), ConsistencyLevel: description.GetConsistencyLevel().String()}
-	indexes, err := callWithRetry(ctx, c, c.service.DescribeIndex, &milvuspb.DescribeIndexRequest{CollectionName: description.GetCollectionName()})
+	result := &definition{
+		Schema:           schemaText,
+		ShardCount:       description.GetShardsNum(),
+		ConsistencyLevel: description.GetConsistencyLevel().String(),
+	}
+	indexes, err := callWithRetry(
+		ctx,
+		c,
+		c.service.DescribeIndex,
+		&milvuspb.DescribeIndexRequest{CollectionName: description.GetCollectionName()},
+	)
 	if err != nil && !isRefusal(err, milvusapi.ErrIndexNotFound) {
 		return nil, err
 	}
 	for _, index := range indexes.GetIndexDescriptions() {
-		result.Indexes = append(result.Indexes, indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()})
+		result.Indexes = append(
+			result.Indexes,
+			indexDefinition{index.GetIndexName(), index.GetFieldName(), index.GetParams()},
+		)
 	}
 	for _, name := range listVectorFields(source.schema) {
 		metric := source.getMetric(name)
@@ -123,7 +135,11 @@ func (c *client) createCollection(ctx context.Context, name string, source *defi
 
 func (c *client) createIndexes(ctx context.Context, name string, source *definition) error {
 	for _, index := range source.Indexes {
-		request := &milvuspb.CreateIndexRequest{CollectionName: name, FieldName: index.Field, ExtraParams: index.Parameters}
+		request := &milvuspb.CreateIndexRequest{
+			CollectionName: name,
+			FieldName:      index.Field,
+			ExtraParams:    index.Parameters,
+		}
 		// The cluster generates any other name again.
 		if milvusapi.CheckIndexName(index.Name) == nil {
 			request.IndexName = index.Name
@@ -150,7 +166,11 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 	if err != nil {
 		return nil, err
 	}
-	key := &schemapb.FieldSchema{Name: cmp.Or(options.KeyField, defaultKeyName), DataType: schemapb.DataType_Int64, IsPrimaryKey: true}
+	key := &schemapb.FieldSchema{
+		Name:         cmp.Or(options.KeyField, defaultKeyName),
+		DataType:     schemapb.DataType_Int64,
+		IsPrimaryKey: true,
+	}
 	inferred := &schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{key}, EnableDynamicField: !hasOnlyVectors}
 	result := &definition{ShardCount: inferredShardCount, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded.String()}
 	hasKeys := false
@@ -193,13 +213,20 @@ func chooseVectorColumns(columns []inputColumn, requested []string) ([]string, e
 			continue
 		}
 		candidates = append(candidates, input.name)
-		if name := strings.ToLower(input.name); strings.Contains(name, "vec") || strings.Contains(name, "emb") && !strings.Contains(name, "member") {
+		if name := strings.ToLower(
+			input.name,
+		); strings.Contains(name, "vec") ||
+			strings.Contains(name, "emb") && !strings.Contains(name, "member") {
 			conventional = append(conventional, input.name)
 		}
 	}
 	for _, name := range requested {
 		if !slices.Contains(candidates, name) {
-			return nil, fmt.Errorf("--vector-field is %q, and the lists of numbers in the first row are %q", name, candidates)
+			return nil, fmt.Errorf(
+				"--vector-field is %q, and the lists of numbers in the first row are %q",
+				name,
+				candidates,
+			)
 		}
 	}
 	switch {
@@ -212,7 +239,13 @@ func chooseVectorColumns(columns []inputColumn, requested []string) ([]string, e
 	case len(names) == 0:
 		return nil, errors.New("infer the schema: the file is empty")
 	case len(candidates) == 0:
-		return nil, fmt.Errorf("infer the schema: none of the columns %.64q holds a list of numbers in the first row", names)
+		return nil, fmt.Errorf(
+			"infer the schema: none of the columns %.64q holds a list of numbers in the first row",
+			names,
+		)
 	}
-	return nil, fmt.Errorf("infer the schema: the columns %q are lists of numbers; name the vectors with --vector-field", candidates)
+	return nil, fmt.Errorf(
+		"infer the schema: the columns %q are lists of numbers; name the vectors with --vector-field",
+		candidates,
+	)
 }

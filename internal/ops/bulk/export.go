@@ -46,7 +46,11 @@ type sink interface {
 
 // Export writes the rows of a collection in ascending key order, and returns their number. The file
 // appears under its name only when it is complete and durable.
-func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options ExportOptions) (rowCount int64, err error) {
+func Export(
+	ctx context.Context,
+	service milvuspb.MilvusServiceClient,
+	options ExportOptions,
+) (rowCount int64, err error) {
 	format, err := resolveFormat(options.Format, options.Path)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", options.Path, err)
@@ -81,7 +85,10 @@ func Export(ctx context.Context, service milvuspb.MilvusServiceClient, options E
 			output = &jsonSink{file, source.schema}
 		default:
 			if output, err = newVectorSink(file, format, source.schema, options.VectorField); err == nil {
-				c.reportNotice("%s holds one vector field in ascending key order, without the keys and other fields", format)
+				c.reportNotice(
+					"%s holds one vector field in ascending key order, without the keys and other fields",
+					format,
+				)
 			}
 		}
 		if err == nil {
@@ -180,7 +187,10 @@ func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
 		if err := next.writeRows(); err != nil {
 			return err
 		}
-		if e.client.addProgress(next.rowCount, float64(next.rowCount)/float64(e.expectedRowCount)); next.remainder == nil {
+		if e.client.addProgress(
+			next.rowCount,
+			float64(next.rowCount)/float64(e.expectedRowCount),
+		); next.remainder == nil {
 			return nil
 		}
 		next, err = e.encodePage(ctx, *next.remainder, int(e.pageRowCount.Load()))
@@ -190,7 +200,12 @@ func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
 
 func (c *client) copyRows(ctx context.Context, source *collection, output sink) error {
 	name := source.description.GetCollectionName()
-	statistics, err := callWithRetry(ctx, c, c.service.GetCollectionStatistics, &milvuspb.GetCollectionStatisticsRequest{CollectionName: name})
+	statistics, err := callWithRetry(
+		ctx,
+		c,
+		c.service.GetCollectionStatistics,
+		&milvuspb.GetCollectionStatisticsRequest{CollectionName: name},
+	)
 	if err != nil {
 		return err
 	}
@@ -202,7 +217,12 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 	}
 	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
 	e.pageRowCount.Store(firstPageRows)
-	if err := runOrdered(ctx, exportParallelism, e.planRange, func(next page) error { return e.writeRange(ctx, next) }); err != nil {
+	if err := runOrdered(
+		ctx,
+		exportParallelism,
+		e.planRange,
+		func(next page) error { return e.writeRange(ctx, next) },
+	); err != nil {
 		return err
 	}
 	current, err := c.describeCollection(ctx, name)

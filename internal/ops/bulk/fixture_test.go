@@ -44,14 +44,22 @@ func newRefusal(class error) *commonpb.Status {
 	return &commonpb.Status{Code: milvusapi.GetErrorCodes(class).Code, Reason: class.Error()}
 }
 
-func (s *memoryService) DescribeCollection(context.Context, *milvuspb.DescribeCollectionRequest, ...grpc.CallOption) (*milvuspb.DescribeCollectionResponse, error) {
+func (s *memoryService) DescribeCollection(
+	context.Context,
+	*milvuspb.DescribeCollectionRequest,
+	...grpc.CallOption,
+) (*milvuspb.DescribeCollectionResponse, error) {
 	if s.schema == nil {
 		return &milvuspb.DescribeCollectionResponse{Status: newRefusal(milvusapi.ErrCollectionNotFound)}, nil
 	}
 	return &milvuspb.DescribeCollectionResponse{Schema: s.milvusSchema, ShardsNum: s.shardCount}, nil
 }
 
-func (s *memoryService) CreateCollection(_ context.Context, request *milvuspb.CreateCollectionRequest, _ ...grpc.CallOption) (_ *commonpb.Status, err error) {
+func (s *memoryService) CreateCollection(
+	_ context.Context,
+	request *milvuspb.CreateCollectionRequest,
+	_ ...grpc.CallOption,
+) (_ *commonpb.Status, err error) {
 	if s.schema != nil {
 		return newRefusal(milvusapi.ErrAlreadyExists), nil
 	}
@@ -66,16 +74,31 @@ func (s *memoryService) CreateCollection(_ context.Context, request *milvuspb.Cr
 	return nil, err
 }
 
-func (s *memoryService) CreateIndex(_ context.Context, request *milvuspb.CreateIndexRequest, _ ...grpc.CallOption) (*commonpb.Status, error) {
-	s.indexes = append(s.indexes, &milvuspb.IndexDescription{FieldName: request.GetFieldName(), Params: request.GetExtraParams()})
+func (s *memoryService) CreateIndex(
+	_ context.Context,
+	request *milvuspb.CreateIndexRequest,
+	_ ...grpc.CallOption,
+) (*commonpb.Status, error) {
+	s.indexes = append(
+		s.indexes,
+		&milvuspb.IndexDescription{FieldName: request.GetFieldName(), Params: request.GetExtraParams()},
+	)
 	return nil, nil
 }
 
-func (s *memoryService) DescribeIndex(context.Context, *milvuspb.DescribeIndexRequest, ...grpc.CallOption) (*milvuspb.DescribeIndexResponse, error) {
+func (s *memoryService) DescribeIndex(
+	context.Context,
+	*milvuspb.DescribeIndexRequest,
+	...grpc.CallOption,
+) (*milvuspb.DescribeIndexResponse, error) {
 	return &milvuspb.DescribeIndexResponse{IndexDescriptions: s.indexes}, nil
 }
 
-func (*memoryService) GetCollectionStatistics(context.Context, *milvuspb.GetCollectionStatisticsRequest, ...grpc.CallOption) (*milvuspb.GetCollectionStatisticsResponse, error) {
+func (*memoryService) GetCollectionStatistics(
+	context.Context,
+	*milvuspb.GetCollectionStatisticsRequest,
+	...grpc.CallOption,
+) (*milvuspb.GetCollectionStatisticsResponse, error) {
 	return nil, nil
 }
 
@@ -86,7 +109,11 @@ func (s *memoryService) checkFault() error {
 	return s.injectFault()
 }
 
-func (s *memoryService) Upsert(ctx context.Context, request *milvuspb.UpsertRequest, _ ...grpc.CallOption) (*milvuspb.MutationResult, error) {
+func (s *memoryService) Upsert(
+	ctx context.Context,
+	request *milvuspb.UpsertRequest,
+	_ ...grpc.CallOption,
+) (*milvuspb.MutationResult, error) {
 	if err := s.checkFault(); err != nil {
 		return nil, err
 	}
@@ -110,7 +137,11 @@ func (s *memoryService) Upsert(ctx context.Context, request *milvuspb.UpsertRequ
 	return nil, err
 }
 
-func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest, _ ...grpc.CallOption) (*milvuspb.QueryResults, error) {
+func (s *memoryService) Query(
+	_ context.Context,
+	request *milvuspb.QueryRequest,
+	_ ...grpc.CallOption,
+) (*milvuspb.QueryResults, error) {
 	if err := s.checkFault(); err != nil {
 		return nil, err
 	}
@@ -121,7 +152,10 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 	for _, row := range s.rowsByKey {
 		key, matches := getKey(keys, int(row)), true
 		for name, bound := range request.GetExprTemplateValues() {
-			order := cmp.Or(cmp.Compare(key.GetInt64Val(), bound.GetInt64Val()), cmp.Compare(key.GetStringVal(), bound.GetStringVal()))
+			order := cmp.Or(
+				cmp.Compare(key.GetInt64Val(), bound.GetInt64Val()),
+				cmp.Compare(key.GetStringVal(), bound.GetStringVal()),
+			)
 			isListed := slices.Contains(bound.GetArrayVal().GetLongData().GetData(), key.GetInt64Val()) ||
 				slices.Contains(bound.GetArrayVal().GetStringData().GetData(), key.GetStringVal())
 			results := map[string]bool{"above": order > 0, "at_most": order <= 0, "listed": isListed}
@@ -131,7 +165,10 @@ func (s *memoryService) Query(_ context.Context, request *milvuspb.QueryRequest,
 			selected = append(selected, row)
 		}
 	}
-	slices.SortFunc(selected, func(left, right uint32) int { return column.CompareKeys(keys, int(left), keys, int(right)) })
+	slices.SortFunc(
+		selected,
+		func(left, right uint32) int { return column.CompareKeys(keys, int(left), keys, int(right)) },
+	)
 	limit, _ := strconv.Atoi(request.GetQueryParams()[0].GetValue())
 	offset, _ := strconv.Atoi(request.GetQueryParams()[1].GetValue())
 	// A limit far below a page makes an export read the remainder of each range.

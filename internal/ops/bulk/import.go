@@ -110,8 +110,18 @@ type importer struct {
 
 // Import upserts the rows of the files, and returns how many the cluster acknowledged. It sends no row
 // that follows an invalid one. Repeating an import with the same keys, complete or not, gives the result of one import.
-func Import(ctx context.Context, service milvuspb.MilvusServiceClient, options ImportOptions) (rowCount int64, err error) {
-	options.Parallelism, options.chunkBytes = cmp.Or(options.Parallelism, DefaultParallelism), cmp.Or(options.chunkBytes, defaultChunkBytes)
+func Import(
+	ctx context.Context,
+	service milvuspb.MilvusServiceClient,
+	options ImportOptions,
+) (rowCount int64, err error) {
+	options.Parallelism, options.chunkBytes = cmp.Or(
+		options.Parallelism,
+		DefaultParallelism,
+	), cmp.Or(
+		options.chunkBytes,
+		defaultChunkBytes,
+	)
 	if err := options.validate(); err != nil {
 		return 0, err
 	}
@@ -288,14 +298,19 @@ func waitForWrite(ctx context.Context, write pendingWrite) error {
 // encodeRequest applies the cluster's validation, so that an error has the row number in the file.
 func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest, error) {
 	if invalid := schema.CheckRows(i.collection.schema, decoded.rows); invalid != nil {
-		return nil, &RowError{decoded.rowNumbers[invalid.Row], fmt.Errorf("field %q: %w", invalid.FieldName, invalid.Err)}
+		return nil, &RowError{
+			decoded.rowNumbers[invalid.Row],
+			fmt.Errorf("field %q: %w", invalid.FieldName, invalid.Err),
+		}
 	}
 	fieldsData, err := milvusapi.EncodeRows(i.collection.schema, decoded.rows)
 	if err != nil {
 		return nil, err
 	}
 	return &milvuspb.UpsertRequest{
-		CollectionName: i.collection.description.GetCollectionName(), SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
-		FieldsData: fieldsData, NumRows: uint32(len(decoded.rowNumbers)),
+		CollectionName:  i.collection.description.GetCollectionName(),
+		SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
+		FieldsData:      fieldsData,
+		NumRows:         uint32(len(decoded.rowNumbers)),
 	}, nil
 }

@@ -40,8 +40,11 @@ func TestEachLineDecidesWhetherItOverridesAPartition(t *testing.T) {
 	for range 2 {
 		service := &memoryService{}
 		require.NoError(t, service.importFile(t, writeInput(t, "category=shoes/rows.jsonl", strings.Join(lines, "\n"))))
-		require.Equal(t, `{"id":1,"vector":[1.0],"category":"hats"}`+"\n"+`{"id":2,"vector":[1.0],"category":"shoes"}`+"\n",
-			service.exportText(t))
+		require.Equal(
+			t,
+			`{"id":1,"vector":[1.0],"category":"hats"}`+"\n"+`{"id":2,"vector":[1.0],"category":"shoes"}`+"\n",
+			service.exportText(t),
+		)
 		slices.Reverse(lines)
 	}
 }
@@ -91,7 +94,12 @@ func TestNewChangeTimeStopsAnImportOnlyIfTheContentDiffers(t *testing.T) {
 				return err
 			}
 			_, err = file.Write(formatVersion(version))
-			return errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, time.Unix(1, 0)), os.Link(path, path+".link"))
+			return errors.Join(
+				err,
+				file.Close(),
+				os.Chtimes(path, time.Time{}, time.Unix(1, 0)),
+				os.Link(path, path+".link"),
+			)
 		})}
 		if err := service.importFile(t, path); version == 1 {
 			require.NoError(t, err)

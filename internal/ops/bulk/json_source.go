@@ -81,7 +81,8 @@ func newJSONSource(file inputFile, size int64, definitionPath string, options *I
 		if value.Type == gjson.String && name == cmp.Or(options.KeyField, defaultKeyName) {
 			described.dataType = schemapb.DataType_VarChar
 		}
-		if elements := value.Array(); value.IsArray() && slices.ContainsFunc(elements, func(element gjson.Result) bool { return element.Type == gjson.Number }) {
+		if elements := value.Array(); value.IsArray() &&
+			slices.ContainsFunc(elements, func(element gjson.Result) bool { return element.Type == gjson.Number }) {
 			described.dimension = len(elements)
 		}
 		s.columns = append(s.columns, described)
@@ -113,10 +114,16 @@ func (s *jsonSource) readLine() error {
 		s.next = line{s.next.number + 1, strings.TrimSpace(s.scanner.Text())}
 	}
 	if s.isUTF16 && strings.ContainsRune(s.next.text, utf8.RuneError) {
-		return &RowError{s.next.number, errors.New("the line has invalid UTF-16 or U+FFFD; convert the file to UTF-8 with iconv")}
+		return &RowError{
+			s.next.number,
+			errors.New("the line has invalid UTF-16 or U+FFFD; convert the file to UTF-8 with iconv"),
+		}
 	}
 	if errors.Is(s.scanner.Err(), bufio.ErrTooLong) {
-		return &RowError{s.next.number + 1, fmt.Errorf("the line exceeds %d bytes; JSON Lines has one object on each line", maxLineBytes)}
+		return &RowError{
+			s.next.number + 1,
+			fmt.Errorf("the line exceeds %d bytes; JSON Lines has one object on each line", maxLineBytes),
+		}
 	}
 	return s.scanner.Err()
 }
@@ -163,7 +170,9 @@ func checkJSONObject(text string) error {
 	case !utf8.ValidString(text):
 		return errors.New("the line is not valid UTF-8; decompress the file, or convert it with iconv")
 	case text[0] == '[':
-		return errors.New("the line starts a JSON array, expected one object on each line; convert the file with jq -c '.[]'")
+		return errors.New(
+			"the line starts a JSON array, expected one object on each line; convert the file with jq -c '.[]'",
+		)
 	case !isValidJSON(text):
 		var syntaxError *json.SyntaxError
 		if errors.As(json.Unmarshal([]byte(text), new(json.RawMessage)), &syntaxError) {

@@ -96,7 +96,10 @@ func appendJSONVector(output *target, text string) error {
 				return fmt.Errorf("component %d is %.64s, expected a number in the range of float", dimension, number)
 			}
 		}
-		output.values.Data, remaining = binary.LittleEndian.AppendUint32(output.values.Data, math.Float32bits(value)), rest
+		output.values.Data, remaining = binary.LittleEndian.AppendUint32(
+			output.values.Data,
+			math.Float32bits(value),
+		), rest
 	}
 	return checkDimension(output.field, dimension)
 }
@@ -125,7 +128,10 @@ func cutShortDecimal(text string) (value float32, rest string, isParsed bool) {
 	if isNegative {
 		quotient = -quotient
 	}
-	return float32(quotient), text[min(index+1, len(text)):], digitCount > 0 && math.Float64bits(quotient)&(1<<29-1) != 1<<28
+	return float32(
+			quotient,
+		), text[min(index+1, len(text)):], digitCount > 0 &&
+			math.Float64bits(quotient)&(1<<29-1) != 1<<28
 }
 
 // formatJSONValue appends the JSON text of a row that is not null. Each float parses back to the same bits.

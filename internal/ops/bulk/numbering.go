@@ -167,7 +167,11 @@ func (i *importer) checkNumberedFilesDistinct(isNumbered func(layout) bool) erro
 		info := i.inspectedFiles[path].info
 		for _, other := range pathsBySize[info.Size()] {
 			if os.SameFile(info, i.inspectedFiles[other].info) {
-				return fmt.Errorf("%s and %s are the same file, whose rows have no keys and would be stored twice", other, path)
+				return fmt.Errorf(
+					"%s and %s are the same file, whose rows have no keys and would be stored twice",
+					other,
+					path,
+				)
 			}
 		}
 		pathsBySize[info.Size()] = append(pathsBySize[info.Size()], path)

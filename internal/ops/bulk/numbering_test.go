@@ -78,7 +78,11 @@ func TestRowsOfOneImportWithAndWithoutKeysDoNotReplaceEachOther(t *testing.T) {
 }
 
 func TestReplaceNeedsFirstKey(t *testing.T) {
-	err := (&memoryService{}).importWithOptions(t, ImportOptions{Replace: true}, writeInput(t, "a.jsonl", rowsWithoutKeys))
+	err := (&memoryService{}).importWithOptions(
+		t,
+		ImportOptions{Replace: true},
+		writeInput(t, "a.jsonl", rowsWithoutKeys),
+	)
 	require.ErrorContains(t, err, "--replace needs --first-key")
 }
 

@@ -41,9 +41,17 @@ func getKeyList(keys *column.Column, start, end int) *schemapb.TemplateValue {
 }
 
 // queryRange reads strongly, in ascending key order. It also returns the keys of the result.
-func (c *client) queryRange(ctx context.Context, source *collection, keys keyRange, outputField string, offset, limit int) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
+func (c *client) queryRange(
+	ctx context.Context,
+	source *collection,
+	keys keyRange,
+	outputField string,
+	offset, limit int,
+) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
 	request := &milvuspb.QueryRequest{
-		CollectionName: source.description.GetCollectionName(), OutputFields: []string{outputField}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		CollectionName:   source.description.GetCollectionName(),
+		OutputFields:     []string{outputField},
+		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 		QueryParams: []*commonpb.KeyValuePair{
 			{Key: "limit", Value: strconv.Itoa(limit)}, {Key: "offset", Value: strconv.Itoa(offset)},
 			{Key: "collection_id", Value: strconv.FormatInt(source.description.GetCollectionID(), 10)},
@@ -53,7 +61,10 @@ func (c *client) queryRange(ctx context.Context, source *collection, keys keyRan
 	var conditions []string
 	addCondition := func(operator, name string, bound *schemapb.TemplateValue) {
 		if bound != nil {
-			conditions, request.ExprTemplateValues[name] = append(conditions, fmt.Sprintf("%s %s {%s}", source.key.GetName(), operator, name)), bound
+			conditions, request.ExprTemplateValues[name] = append(
+				conditions,
+				fmt.Sprintf("%s %s {%s}", source.key.GetName(), operator, name),
+			), bound
 		}
 	}
 	addCondition(">", "above", keys.above)
@@ -73,7 +84,12 @@ func (c *client) queryRange(ctx context.Context, source *collection, keys keyRan
 }
 
 // findKeyAt returns the key at offset in a range, or nil if the range has fewer rows.
-func (c *client) findKeyAt(ctx context.Context, source *collection, keys keyRange, offset int) (*schemapb.TemplateValue, error) {
+func (c *client) findKeyAt(
+	ctx context.Context,
+	source *collection,
+	keys keyRange,
+	offset int,
+) (*schemapb.TemplateValue, error) {
 	_, found, err := c.queryRange(ctx, source, keys, source.key.GetName(), offset, 1)
 	if integers := found.GetLongData().GetData(); len(integers) > 0 {
 		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: integers[0]}}, nil
@@ -85,7 +101,12 @@ func (c *client) findKeyAt(ctx context.Context, source *collection, keys keyRang
 }
 
 // readPage returns the first whole rows of a range, at most limit, and whether more may follow.
-func (c *client) readPage(ctx context.Context, source *collection, keys keyRange, limit int) (rows column.Batch, hasMore bool, err error) {
+func (c *client) readPage(
+	ctx context.Context,
+	source *collection,
+	keys keyRange,
+	limit int,
+) (rows column.Batch, hasMore bool, err error) {
 	fieldsData, found, err := c.queryRange(ctx, source, keys, "*", 0, limit)
 	if limit > 1 && isRefusal(err, milvusapi.ErrInvalid) {
 		// A page of unusually long rows can exceed the limit of a result.

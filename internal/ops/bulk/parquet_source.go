@@ -51,7 +51,9 @@ func recoverDecoderPanic(err *error) {
 	switch cause := recover(); cause {
 	case nil:
 	case "unimplemented encoding type":
-		*err = errors.New("the Parquet encoding is not supported for this type; write the column with PLAIN, or see --ignore")
+		*err = errors.New(
+			"the Parquet encoding is not supported for this type; write the column with PLAIN, or see --ignore",
+		)
 	default:
 		*err = fmt.Errorf("the Parquet file is damaged: %v", cause)
 	}
@@ -129,7 +131,12 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 			return err
 		}
 		described := inputColumn{name: name, dataType: inferArrowType(field.Field.Type)}
-		if field.IsLeaf() && s.reader.ParquetReader().MetaData().Schema.Column(field.ColIndex).LogicalType().Equals(parquetschema.JSONLogicalType{}) {
+		if field.IsLeaf() &&
+			s.reader.ParquetReader().
+				MetaData().
+				Schema.Column(field.ColIndex).
+				LogicalType().
+				Equals(parquetschema.JSONLogicalType{}) {
 			described.dataType = schemapb.DataType_JSON
 		}
 		openReader := func() (*pqarrow.ColumnReader, error) {
@@ -170,10 +177,17 @@ func (s *parquetSource) estimateRowBytes() error {
 	metadata, rowCount := s.reader.ParquetReader().MetaData(), int64(0)
 	for index := range metadata.NumRowGroups() {
 		group := metadata.RowGroup(index)
-		s.rowBytes, rowCount = max(s.rowBytes, int(group.TotalByteSize()/max(group.NumRows(), 1))), rowCount+group.NumRows()
+		s.rowBytes, rowCount = max(
+			s.rowBytes,
+			int(group.TotalByteSize()/max(group.NumRows(), 1)),
+		), rowCount+group.NumRows()
 	}
 	if rowCount != s.rowCount || rowCount < 0 {
-		return fmt.Errorf("the Parquet file is damaged: it declares %d rows, and its row groups have %d", s.rowCount, rowCount)
+		return fmt.Errorf(
+			"the Parquet file is damaged: it declares %d rows, and its row groups have %d",
+			s.rowCount,
+			rowCount,
+		)
 	}
 	// Dictionary encoding makes the stored size of a vector an underestimate.
 	vectorBytes := 0

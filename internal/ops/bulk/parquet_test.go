@@ -101,7 +101,11 @@ func TestChunkOfDictionaryEncodedStringsIsBoundedByItsDecodedSize(t *testing.T) 
 	row := `{"id": 1, "vector": [1], "value": "` + strings.Repeat("x", valueBytes) + `"}`
 	value, service := arrow.Field{Type: arrow.BinaryTypes.String}, &memoryService{}
 	require.NoError(t, service.importFile(t, writeParquet(t, value, "["+row+"]")))
-	file, err := openInput(writeParquet(t, value, "["+strings.Repeat(row+",", rowCount-1)+row+"]"), nil, &ImportOptions{})
+	file, err := openInput(
+		writeParquet(t, value, "["+strings.Repeat(row+",", rowCount-1)+row+"]"),
+		nil,
+		&ImportOptions{},
+	)
 	require.NoError(t, err)
 	defer file.file.Close()
 	next, err := file.readChunk(defaultChunkBytes)
@@ -154,8 +158,13 @@ func TestUnsupportedEncodingIsRefusedByColumnAndNotAsDamage(t *testing.T) {
 		strings.NewReader(`[{"id": 1, "vector": [1, 2], "price": "19.99"}]`))
 	require.NoError(t, err)
 	var file bytes.Buffer
-	writer, err := pqarrow.NewFileWriter(arrowSchema, &file, parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
-		parquet.WithEncodingFor("price", parquet.Encodings.ByteStreamSplit)), pqarrow.DefaultWriterProps())
+	writer, err := pqarrow.NewFileWriter(
+		arrowSchema,
+		&file,
+		parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
+			parquet.WithEncodingFor("price", parquet.Encodings.ByteStreamSplit)),
+		pqarrow.DefaultWriterProps(),
+	)
 	require.NoError(t, err)
 	require.NoError(t, writer.Write(batch))
 	require.NoError(t, writer.Close())

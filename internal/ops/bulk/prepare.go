@@ -166,8 +166,12 @@ func (i *importer) checkFlags(target *definition) error {
 	}
 	for _, name := range i.listMetricFields(collectionSchema) {
 		if metric := target.getMetric(name); !strings.EqualFold(metric, options.Metric) {
-			return fmt.Errorf("--metric is %s, and field %q has %s; omit the flag, or create an index with that metric first",
-				options.Metric, name, cmp.Or(metric, "no index"))
+			return fmt.Errorf(
+				"--metric is %s, and field %q has %s; omit the flag, or create an index with that metric first",
+				options.Metric,
+				name,
+				cmp.Or(metric, "no index"),
+			)
 		}
 	}
 	lacksKeys := func(file layout) bool { return !file.hasColumn(keyName) }
@@ -179,15 +183,22 @@ func (i *importer) checkFlags(target *definition) error {
 	}
 	switch {
 	case slices.ContainsFunc(i.layouts, omitsExpectedKeys):
-		return fmt.Errorf("%s has no column %q, the primary key; name it with --rename, or number the rows with --first-key",
-			options.Paths[slices.IndexFunc(i.layouts, omitsExpectedKeys)], keyName)
+		return fmt.Errorf(
+			"%s has no column %q, the primary key; name it with --rename, or number the rows with --first-key",
+			options.Paths[slices.IndexFunc(i.layouts, omitsExpectedKeys)],
+			keyName,
+		)
 	case slices.ContainsFunc(i.layouts, isNumberedFromZero) && slices.ContainsFunc(i.layouts, hasKeys):
 		return errors.New("numbering the rows of a file from 0 could repeat the keys of another file; pass --first-key")
 	case options.KeyField != "" && options.KeyField != keyName:
 		return fmt.Errorf("--key-field is %q, and the primary key is %q; see --rename", options.KeyField, keyName)
 	case options.ShardCount > target.ShardCount:
 		// A higher count can be the result of splits during an interrupted run.
-		return fmt.Errorf("--shards is %d, and the collection has %d; omit the flag", options.ShardCount, target.ShardCount)
+		return fmt.Errorf(
+			"--shards is %d, and the collection has %d; omit the flag",
+			options.ShardCount,
+			target.ShardCount,
+		)
 	case options.FirstKey != nil && !slices.ContainsFunc(i.layouts, lacksKeys):
 		return errors.New("--first-key numbers the rows of files without keys, and every file has keys; see --ignore")
 	}

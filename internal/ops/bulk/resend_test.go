@@ -35,7 +35,13 @@ func TestEachRequestOfAnImportKeepsItsOwnIdempotencyKeyInAResend(t *testing.T) {
 	service := responseLosingService{&memoryService{}, map[*milvuspb.UpsertRequest][]string{}}
 	path := writeInput(t, "rows.jsonl", strings.Repeat(`{"id":1,"vector":[1,2]}`+"\n", 300))
 	for range 2 {
-		options := ImportOptions{Collection: "items", Paths: []string{path}, Create: true, Parallelism: 1, chunkBytes: 2000}
+		options := ImportOptions{
+			Collection:  "items",
+			Paths:       []string{path},
+			Create:      true,
+			Parallelism: 1,
+			chunkBytes:  2000,
+		}
 		_, err := Import(t.Context(), service, options)
 		require.NoError(t, err)
 	}

@@ -54,7 +54,12 @@ type vectorSink struct {
 	rowCount int64
 }
 
-func newVectorSink(file *os.File, format Format, collectionSchema *seguepb.Schema, fieldName string) (*vectorSink, error) {
+func newVectorSink(
+	file *os.File,
+	format Format,
+	collectionSchema *seguepb.Schema,
+	fieldName string,
+) (*vectorSink, error) {
 	field, err := chooseVectorField(collectionSchema, fieldName)
 	if err == nil && format == NumPy {
 		_, err = file.Write(vectorfile.FormatNumPyHeader(0, int(field.GetDimension())))

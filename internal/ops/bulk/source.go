@@ -94,7 +94,10 @@ func openInput(path string, partitions []partition, options *ImportOptions) (*in
 		return nil, err
 	}
 	if !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("the file mode is %s, expected a regular file; name the files of a directory with a shell pattern", info.Mode())
+		return nil, fmt.Errorf(
+			"the file mode is %s, expected a regular file; name the files of a directory with a shell pattern",
+			info.Mode(),
+		)
 	}
 	format, err := resolveFormat(options.Format, path)
 	if err != nil {
@@ -172,7 +175,12 @@ type vectorSource struct {
 	nextRow   int64
 }
 
-func newVectorSource(format vectorfile.Format, file io.ReaderAt, size int64, options *ImportOptions) (*vectorSource, error) {
+func newVectorSource(
+	format vectorfile.Format,
+	file io.ReaderAt,
+	size int64,
+	options *ImportOptions,
+) (*vectorSource, error) {
 	if len(options.VectorFields) > 1 {
 		return nil, fmt.Errorf("--vector-field names %d fields, and the file holds one", len(options.VectorFields))
 	}

@@ -117,7 +117,10 @@ func TestAStoredRepeatedKeyIsExportedWithItsLastValue(t *testing.T) {
 	service := &memoryService{}
 	require.NoError(
 		t,
-		service.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1],"a":1,"b":18446744073709551615,"c":2}`)),
+		service.importFile(
+			t,
+			writeInput(t, "rows.jsonl", `{"id":1,"vector":[1],"a":1,"b":18446744073709551615,"c":2}`),
+		),
 	)
 	stored := service.rows[len(service.rows)-1].Data
 	stored[bytes.IndexByte(stored, 'c')] = 'a'

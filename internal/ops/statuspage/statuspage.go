@@ -111,7 +111,10 @@ func listFormats(report admin.Report) (rows []formatRow) {
 	}
 	for _, version := range slices.Sorted(maps.Keys(report.BytesByVersion)) {
 		byteCount := report.BytesByVersion[version]
-		rows = append(rows, formatRow{version, report.Segments[version], byteCount, 100 * float64(byteCount) / float64(totalBytes)})
+		rows = append(
+			rows,
+			formatRow{version, report.Segments[version], byteCount, 100 * float64(byteCount) / float64(totalBytes)},
+		)
 	}
 	return rows
 }

@@ -27,13 +27,24 @@ const (
 
 func newConvertingStatus() *seguepb.ClusterStatus {
 	newNode := func(id, role string, generation uint32) *seguepb.NodeStatus {
-		return &seguepb.NodeStatus{Ready: true, Registration: &seguepb.NodeRegistration{Id: id, Role: role, Generation: generation}}
+		return &seguepb.NodeStatus{
+			Ready:        true,
+			Registration: &seguepb.NodeRegistration{Id: id, Role: role, Generation: generation},
+		}
 	}
 	draining := newNode(markupName, "query", 1)
 	draining.DrainRequested, draining.DrainBlocker = true, "no other replica"
 	return &seguepb.ClusterStatus{
-		ClusterId: "C1", Gate: "committed", WriteGeneration: 2, Serving: true,
-		Nodes: []*seguepb.NodeStatus{newNode("query-1", "query", 2), newNode("proxy-1", "proxy", 2), draining, newNode("query-2", "query", 2)},
+		ClusterId:       "C1",
+		Gate:            "committed",
+		WriteGeneration: 2,
+		Serving:         true,
+		Nodes: []*seguepb.NodeStatus{
+			newNode("query-1", "query", 2),
+			newNode("proxy-1", "proxy", 2),
+			draining,
+			newNode("query-2", "query", 2),
+		},
 		Storage: &seguepb.StorageStatus{
 			SegmentCounts: map[uint32]uint64{1: 12, 2: 30}, BytesByVersion: map[uint32]uint64{1: 1 << 30, 2: 3 << 30},
 			ConversionRemainingBytes: 1 << 30, ConversionBytesPerSecond: 8 << 20, SearchP99Ms: 4.26,
@@ -50,8 +61,18 @@ func renderInChromium(t *testing.T, url string) *html.Node {
 	}
 	require.NoError(t, err)
 	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(), "--dump-dom", url,
+		"--headless",
+		"--disable-gpu",
+		"--disable-quic",
+		"--no-first-run",
+		"--disable-background-networking",
+		"--disable-component-update",
+		"--disable-sync",
+		"--no-proxy-server",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + t.TempDir(),
+		"--dump-dom",
+		url,
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
@@ -72,7 +93,10 @@ func renderInChromium(t *testing.T, url string) *html.Node {
 func getTextByID(document *html.Node) map[string]string {
 	texts := map[string]string{}
 	for element := range document.Descendants() {
-		if index := slices.IndexFunc(element.Attr, func(attribute html.Attribute) bool { return attribute.Key == "id" }); index >= 0 {
+		if index := slices.IndexFunc(
+			element.Attr,
+			func(attribute html.Attribute) bool { return attribute.Key == "id" },
+		); index >= 0 {
 			var words []string
 			for child := range element.Descendants() {
 				if child.Type == html.TextNode {
@@ -86,9 +110,15 @@ func getTextByID(document *html.Node) map[string]string {
 }
 
 func TestChromiumLogsInAndShowsMarkupInANameAsText(t *testing.T) {
-	policy, err := security.NewPolicy(security.Config{OperatorTokens: []string{operatorToken}, NodeTokens: []string{"node-token-0123456789"}})
+	policy, err := security.NewPolicy(
+		security.Config{OperatorTokens: []string{operatorToken}, NodeTokens: []string{"node-token-0123456789"}},
+	)
 	require.NoError(t, err)
-	server := httptest.NewServer(policy.RequireOperator(NewHandler(func(context.Context) (*seguepb.ClusterStatus, error) { return newConvertingStatus(), nil })))
+	server := httptest.NewServer(
+		policy.RequireOperator(
+			NewHandler(func(context.Context) (*seguepb.ClusterStatus, error) { return newConvertingStatus(), nil }),
+		),
+	)
 	defer server.Close()
 	document := renderInChromium(t, "http://operator:"+operatorToken+"@"+server.Listener.Addr().String())
 
@@ -100,14 +130,26 @@ func TestChromiumLogsInAndShowsMarkupInANameAsText(t *testing.T) {
 	require.Equal(t, "4.3 ms", texts["search-p99"])
 	require.Equal(t, "Nodes by role Role Generation 1 Generation 2 proxy 0 1 query 1 2", texts["roles"])
 	require.Contains(t, texts["formats"], "version 1 12 1.0 GiB 25% version 2 30 3.0 GiB 75%")
-	require.Equal(t, "Blockers "+markupName+" cannot drain: no other replica a segment of "+markupName+" keeps failing", texts["blockers"])
+	require.Equal(
+		t,
+		"Blockers "+markupName+" cannot drain: no other replica a segment of "+markupName+" keeps failing",
+		texts["blockers"],
+	)
 	require.Contains(t, texts["nodes"], markupName+" query 1 ready, awaits a drain permit")
 	for element := range document.Descendants() {
-		require.False(t, element.Type == html.ElementNode && slices.Contains([]string{"b", "script", "form"}, element.Data), element.Data)
+		require.False(
+			t,
+			element.Type == html.ElementNode && slices.Contains([]string{"b", "script", "form"}, element.Data),
+			element.Data,
+		)
 	}
 }
 
-func renderPage(t *testing.T, cluster *seguepb.ClusterStatus, statusErr error) (statusCode int, texts map[string]string) {
+func renderPage(
+	t *testing.T,
+	cluster *seguepb.ClusterStatus,
+	statusErr error,
+) (statusCode int, texts map[string]string) {
 	recorder := httptest.NewRecorder()
 	handler := NewHandler(func(context.Context) (*seguepb.ClusterStatus, error) { return cluster, statusErr })
 	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
@@ -140,7 +182,11 @@ func TestPageShowsAFaultyNode(t *testing.T) {
 
 func TestPageOfAnEmptyClusterBeforeAnUpgrade(t *testing.T) {
 	_, texts := renderPage(t, &seguepb.ClusterStatus{
-		Gate: "open", WriteGeneration: 1, RollbackAllowed: true, Serving: true, Storage: &seguepb.StorageStatus{Converted: true},
+		Gate:            "open",
+		WriteGeneration: 1,
+		RollbackAllowed: true,
+		Serving:         true,
+		Storage:         &seguepb.StorageStatus{Converted: true},
 	}, nil)
 	require.Equal(t, "possible", texts["rollback"])
 	require.Equal(t, "not started", texts["conversion"])

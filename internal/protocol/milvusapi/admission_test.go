@@ -39,7 +39,10 @@ func TestRequestThatExpandsBeyondTheBudgetIsNotDecoded(t *testing.T) {
 	client := milvuspb.NewMilvusServiceClient(connectWithBudget(t, server, NewMemoryBudget(8<<20)))
 	// Each pair of bytes is an empty placeholder.
 	group := bytes.Repeat([]byte{0x0a, 0}, 100_000)
-	_, err := client.Search(t.Context(), &milvuspb.SearchRequest{SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group}})
+	_, err := client.Search(
+		t.Context(),
+		&milvuspb.SearchRequest{SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group}},
+	)
 	assert.Equal(t, codes.ResourceExhausted, status.Code(err))
 	assert.ErrorContains(t, err, "when decoded")
 }

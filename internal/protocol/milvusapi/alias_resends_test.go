@@ -58,8 +58,18 @@ func TestErrorOfAResendOmitsTheReservedNameOfADroppedTarget(t *testing.T) {
 	_, memory := newTestServer(t, makeSchema())
 	former, current := proto.CloneOf(memory.collection), proto.CloneOf(memory.collection)
 	former.Name, former.Collection.Id = catalog.FormatReservedName(49, ""), 49
-	backend := &movedAliasBackend{memory, map[string]*Collection{"former": former, "live": former}, map[chunk.RequestID]bool{}}
-	ctx, request := addHeaders(t, "idempotency-key=a"), &milvuspb.DeleteRequest{CollectionName: "live", Expr: "id in [1]"}
+	backend := &movedAliasBackend{
+		memory,
+		map[string]*Collection{"former": former, "live": former},
+		map[chunk.RequestID]bool{},
+	}
+	ctx, request := addHeaders(
+		t,
+		"idempotency-key=a",
+	), &milvuspb.DeleteRequest{
+		CollectionName: "live",
+		Expr:           "id in [1]",
+	}
 	_, err := NewServer(backend).Delete(ctx, request)
 	require.NoError(t, err)
 	backend.byName["live"] = current
@@ -165,7 +175,9 @@ func TestKeyedWriteIsRefusedIfItsLookupInAFormerTargetFails(t *testing.T) {
 	current := proto.CloneOf(former)
 	current.Alias, current.Collection.Id = "live", former.GetCollection().GetId()+1
 	byName := map[string]*Collection{"former": former, "live": current}
-	backend := &unavailableIDsBackend{movedAliasBackend: &movedAliasBackend{rows.memoryBackend, byName, map[chunk.RequestID]bool{}}}
+	backend := &unavailableIDsBackend{
+		movedAliasBackend: &movedAliasBackend{rows.memoryBackend, byName, map[chunk.RequestID]bool{}},
+	}
 	fields := []*schemapb.FieldData{makeVectors(2, 1, 1)}
 	request := &milvuspb.InsertRequest{CollectionName: "live", NumRows: 1, FieldsData: fields}
 	_, err = NewServer(backend).Insert(addHeaders(t, "idempotency-key=a"), request)

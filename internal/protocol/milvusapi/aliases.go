@@ -17,7 +17,11 @@ func (s *Server) findAliases(collectionID uint64) []string {
 	return catalog.ListAliases(s.backend.GetRouting().GetAliases(), collectionID)
 }
 
-func (s *Server) setAlias(ctx context.Context, collectionName string, change *seguepb.SetAliasRequest) (*commonpb.Status, error) {
+func (s *Server) setAlias(
+	ctx context.Context,
+	collectionName string,
+	change *seguepb.SetAliasRequest,
+) (*commonpb.Status, error) {
 	if err := checkName("alias", change.GetAlias()); err != nil {
 		return nil, err
 	}
@@ -41,24 +45,39 @@ func (s *Server) setAlias(ctx context.Context, collectionName string, change *se
 
 // CreateAlias fails if the alias names another collection.
 func (s *Server) CreateAlias(ctx context.Context, request *milvuspb.CreateAliasRequest) (*commonpb.Status, error) {
-	return s.setAlias(ctx, request.GetCollectionName(), &seguepb.SetAliasRequest{Alias: request.GetAlias(), CreateOnly: true})
+	return s.setAlias(
+		ctx,
+		request.GetCollectionName(),
+		&seguepb.SetAliasRequest{Alias: request.GetAlias(), CreateOnly: true},
+	)
 }
 
 // AlterAlias points an existing alias at a collection.
 func (s *Server) AlterAlias(ctx context.Context, request *milvuspb.AlterAliasRequest) (*commonpb.Status, error) {
-	return s.setAlias(ctx, request.GetCollectionName(), &seguepb.SetAliasRequest{Alias: request.GetAlias(), AlterOnly: true})
+	return s.setAlias(
+		ctx,
+		request.GetCollectionName(),
+		&seguepb.SetAliasRequest{Alias: request.GetAlias(), AlterOnly: true},
+	)
 }
 
 // DropAlias succeeds also if the alias does not exist.
 func (s *Server) DropAlias(ctx context.Context, request *milvuspb.DropAliasRequest) (*commonpb.Status, error) {
-	if err := s.backend.SetAlias(ctx, &seguepb.SetAliasRequest{Alias: request.GetAlias()}); err != nil && !errors.Is(err, ErrCollectionNotFound) {
+	if err := s.backend.SetAlias(
+		ctx,
+		&seguepb.SetAliasRequest{Alias: request.GetAlias()},
+	); err != nil &&
+		!errors.Is(err, ErrCollectionNotFound) {
 		return nil, err
 	}
 	return newSuccess(), nil
 }
 
 // DescribeAlias returns the collection that an alias names.
-func (s *Server) DescribeAlias(ctx context.Context, request *milvuspb.DescribeAliasRequest) (*milvuspb.DescribeAliasResponse, error) {
+func (s *Server) DescribeAlias(
+	ctx context.Context,
+	request *milvuspb.DescribeAliasRequest,
+) (*milvuspb.DescribeAliasResponse, error) {
 	collection, err := s.backend.FindCollection(ctx, request.GetAlias())
 	if errors.Is(err, ErrCollectionNotFound) || err == nil && collection.GetAlias() == "" {
 		return nil, NewError(ErrAliasNotFound, "%.255q", request.GetAlias())
@@ -66,11 +85,19 @@ func (s *Server) DescribeAlias(ctx context.Context, request *milvuspb.DescribeAl
 	if err != nil {
 		return nil, err
 	}
-	return &milvuspb.DescribeAliasResponse{Status: newSuccess(), DbName: defaultDatabase, Alias: request.GetAlias(), Collection: collection.GetName()}, nil
+	return &milvuspb.DescribeAliasResponse{
+		Status:     newSuccess(),
+		DbName:     defaultDatabase,
+		Alias:      request.GetAlias(),
+		Collection: collection.GetName(),
+	}, nil
 }
 
 // ListAliases returns the aliases of one collection, or of all if the request names none.
-func (s *Server) ListAliases(ctx context.Context, request *milvuspb.ListAliasesRequest) (*milvuspb.ListAliasesResponse, error) {
+func (s *Server) ListAliases(
+	ctx context.Context,
+	request *milvuspb.ListAliasesRequest,
+) (*milvuspb.ListAliasesResponse, error) {
 	var collectionID uint64
 	if request.GetCollectionName() != "" {
 		collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
@@ -82,6 +109,9 @@ func (s *Server) ListAliases(ctx context.Context, request *milvuspb.ListAliasesR
 		return nil, err
 	}
 	return &milvuspb.ListAliasesResponse{
-		Status: newSuccess(), DbName: defaultDatabase, CollectionName: request.GetCollectionName(), Aliases: s.findAliases(collectionID),
+		Status:         newSuccess(),
+		DbName:         defaultDatabase,
+		CollectionName: request.GetCollectionName(),
+		Aliases:        s.findAliases(collectionID),
 	}, nil
 }

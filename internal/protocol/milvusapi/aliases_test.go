@@ -29,7 +29,9 @@ func (b *aliasTimeBackend) SetAlias(context.Context, *seguepb.SetAliasRequest) e
 func TestAliasCreationReturnsAfterEarlierNamesHaveExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := &aliasTimeBackend{}
-		_, err := NewServer(backend).CreateAlias(t.Context(), &milvuspb.CreateAliasRequest{CollectionName: "c", Alias: "live"})
+		_, err := NewServer(
+			backend,
+		).CreateAlias(t.Context(), &milvuspb.CreateAliasRequest{CollectionName: "c", Alias: "live"})
 		require.NoError(t, err)
 		require.NotZero(t, backend.changeTime)
 		require.Greater(t, time.Since(backend.changeTime), MaxAliasAge)

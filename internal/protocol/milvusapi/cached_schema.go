@@ -40,18 +40,22 @@ func checkKeyFilter(ctx context.Context, collection *Collection, text string) er
 // a client that has never had the earlier schema.
 func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection, request putRequest) error {
 	name := GetRequestedName(collection)
-	omittedNames := slices.DeleteFunc(catalog.ListAddedFields(collection.GetCollection(), name), func(name string) bool {
-		hasName := func(data *schemapb.FieldData) bool {
-			return findWrittenField(getSchema(collection), data).GetName() == name
-		}
-		return slices.ContainsFunc(request.GetFieldsData(), hasName)
-	})
+	omittedNames := slices.DeleteFunc(
+		catalog.ListAddedFields(collection.GetCollection(), name),
+		func(name string) bool {
+			hasName := func(data *schemapb.FieldData) bool {
+				return findWrittenField(getSchema(collection), data).GetName() == name
+			}
+			return slices.ContainsFunc(request.GetFieldsData(), hasName)
+		},
+	)
 	if len(omittedNames) == 0 || request.GetSchemaTimestamp() != 0 || s.isLookup() {
 		return nil
 	}
 	// After a reload, the client would discard the values that ConvertRows refuses.
 	isRemoved := func(data *schemapb.FieldData) bool { return hasUndeclaredValue(getSchema(collection), data) }
-	if schema.FindDynamicField(getSchema(collection)) == nil && slices.ContainsFunc(request.GetFieldsData(), isRemoved) {
+	if schema.FindDynamicField(getSchema(collection)) == nil &&
+		slices.ContainsFunc(request.GetFieldsData(), isRemoved) {
 		return nil
 	}
 	revision, isFound := catalog.FindSchemaRevision(collection.GetCollection(), name)

@@ -13,7 +13,10 @@ import (
 
 func TestGoWriteThatOmitsAnAddedDynamicFieldGetsASchemaMismatch(t *testing.T) {
 	_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]})
-	server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true})
+	server, backend := newTestServer(
+		t,
+		&schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true},
+	)
 	_ = catalog.AddPredecessors(
 		backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection})
 	ctx := addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go")
@@ -38,8 +41,13 @@ func TestCollectionWithoutDynamicKeysAcceptsOnlyAnEmptyDynamicColumn(t *testing.
 		dynamicData := makeScalars("", wrapJSON([][]byte{[]byte("{}"), []byte(object)}))
 		dynamicData.IsDynamic = true
 		_, err := server.Upsert(t.Context(), &milvuspb.UpsertRequest{
-			CollectionName: testCollectionName, NumRows: 2,
-			FieldsData: []*schemapb.FieldData{makeScalars("id", wrapInt64s([]int64{1, 2})), makeVectors(2, 1, 1, 2, 2), dynamicData},
+			CollectionName: testCollectionName,
+			NumRows:        2,
+			FieldsData: []*schemapb.FieldData{
+				makeScalars("id", wrapInt64s([]int64{1, 2})),
+				makeVectors(2, 1, 1, 2, 2),
+				dynamicData,
+			},
 		})
 		require.ErrorIs(t, err, expected, object)
 	}
@@ -48,31 +56,59 @@ func TestCollectionWithoutDynamicKeysAcceptsOnlyAnEmptyDynamicColumn(t *testing.
 func TestGoWriteIsRefusedIfAReloadWouldDiscardAValue(t *testing.T) {
 	for isDynamic, expected := range map[bool]error{false: ErrInvalid, true: ErrSchemaMismatch} {
 		_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2]})
-		server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:3], EnableDynamicField: isDynamic})
+		server, backend := newTestServer(
+			t,
+			&schemapb.CollectionSchema{Fields: makeSchema().Fields[:3], EnableDynamicField: isDynamic},
+		)
 		require.NoError(t, catalog.AddPredecessors(
-			backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection}))
-		_, err := server.Upsert(addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"), &milvuspb.UpsertRequest{
-			CollectionName: testCollectionName, NumRows: 1,
-			FieldsData: []*schemapb.FieldData{
-				makeScalars("id", wrapInt64s([]int64{1})), makeVectors(2, 1, 1), makeScalars("removed", wrapInt64s([]int64{1})),
+			backend.collection.Collection,
+			testCollectionName,
+			[]*seguepb.CollectionRecord{previous.collection.Collection},
+		))
+		_, err := server.Upsert(
+			addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"),
+			&milvuspb.UpsertRequest{
+				CollectionName: testCollectionName, NumRows: 1,
+				FieldsData: []*schemapb.FieldData{
+					makeScalars(
+						"id",
+						wrapInt64s([]int64{1}),
+					),
+					makeVectors(2, 1, 1),
+					makeScalars("removed", wrapInt64s([]int64{1})),
+				},
 			},
-		})
+		)
 		require.ErrorIs(t, err, expected, "dynamic: %v", isDynamic)
 	}
 }
 
 func TestGoWriteReloadsIfEachDynamicKeyHasBecomeAField(t *testing.T) {
 	for object, expected := range map[string]error{`{"stock":1}`: ErrSchemaMismatch, `{"stock":1,"color":2}`: ErrInvalid} {
-		_, previous := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true})
+		_, previous := newTestServer(
+			t,
+			&schemapb.CollectionSchema{Fields: makeSchema().Fields[:2], EnableDynamicField: true},
+		)
 		server, backend := newTestServer(t, &schemapb.CollectionSchema{Fields: makeSchema().Fields[:3]})
 		require.NoError(t, catalog.AddPredecessors(
-			backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous.collection.Collection}))
+			backend.collection.Collection,
+			testCollectionName,
+			[]*seguepb.CollectionRecord{previous.collection.Collection},
+		))
 		dynamicData := makeScalars("", wrapJSON([][]byte{[]byte(object)}))
 		dynamicData.IsDynamic = true
-		_, err := server.Upsert(addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"), &milvuspb.UpsertRequest{
-			CollectionName: testCollectionName, NumRows: 1,
-			FieldsData: []*schemapb.FieldData{makeScalars("id", wrapInt64s([]int64{1})), makeVectors(2, 1, 1), dynamicData},
-		})
+		_, err := server.Upsert(
+			addHeaders(t, "client-request-unixmsec=1 identifier=1 user-agent=grpc-go"),
+			&milvuspb.UpsertRequest{
+				CollectionName: testCollectionName,
+				NumRows:        1,
+				FieldsData: []*schemapb.FieldData{
+					makeScalars("id", wrapInt64s([]int64{1})),
+					makeVectors(2, 1, 1),
+					dynamicData,
+				},
+			},
+		)
 		require.ErrorIs(t, err, expected, object)
 	}
 }

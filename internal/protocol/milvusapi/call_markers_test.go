@@ -78,7 +78,12 @@ func moveName(t *testing.T, backend *markerBackend, version schemaVersion) *milv
 	backend.byName["live"] = target
 	require.NoError(t, prototext.Unmarshal([]byte(`collection_name: "live" num_rows: 1
 		fields_data {field_name: "id" scalars {long_data {data: 1}}} `+version.requestText), request))
-	request.FieldsData, request.SchemaTimestamp = append(request.FieldsData, makeVectors(2, 1, 1)), getSchemaTimestamp(target)
+	request.FieldsData, request.SchemaTimestamp = append(
+		request.FieldsData,
+		makeVectors(2, 1, 1),
+	), getSchemaTimestamp(
+		target,
+	)
 	return request
 }
 
@@ -99,7 +104,14 @@ func TestResendThatAnSDKHasRebuiltForAnotherSchemaIsFoundInTheFormerTarget(t *te
 
 			request = moveName(t, backend, versions[(index+1)%len(versions)])
 			client := dialSDK(t, NewServer(backend), "grpc-python")
-			require.Equal(t, codes.DeadlineExceeded, status.Code(sendUpsert(ctx, client, request)), "%q %v", key, former)
+			require.Equal(
+				t,
+				codes.DeadlineExceeded,
+				status.Code(sendUpsert(ctx, client, request)),
+				"%q %v",
+				key,
+				former,
+			)
 			// Only the repetition of a call without a key applies.
 			assert.Equal(t, key == "", sendUpsert(ctx, client, request) == nil, "%q %v", key, former)
 

@@ -13,7 +13,10 @@ import (
 
 func TestDescribedSchemaCreatesTheSameCollection(t *testing.T) {
 	server, _ := newIndexedServer(t)
-	described, err := server.DescribeCollection(t.Context(), &milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName})
+	described, err := server.DescribeCollection(
+		t.Context(),
+		&milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName},
+	)
 	require.NoError(t, err)
 	assert.Equal(t, commonpb.ConsistencyLevel_Bounded, described.ConsistencyLevel)
 	assert.True(t, proto.Equal(makeSchema().Fields[4].DefaultValue, described.Schema.Fields[4].DefaultValue))
@@ -48,15 +51,29 @@ func TestInvalidSchemaIsRefusedByName(t *testing.T) {
 
 func TestIndexDefinitionIsEchoedAndCannotChangeInPlace(t *testing.T) {
 	server, _ := newIndexedServer(t, "index_type", "HNSW", "M", "16")
-	described, err := server.DescribeIndex(t.Context(), &milvuspb.DescribeIndexRequest{CollectionName: testCollectionName})
+	described, err := server.DescribeIndex(
+		t.Context(),
+		&milvuspb.DescribeIndexRequest{CollectionName: testCollectionName},
+	)
 	require.NoError(t, err)
-	assert.Equal(t, map[string]string{"index_type": "HNSW", "M": "16", "metric_type": "COSINE"}, toMap(described.IndexDescriptions[0].Params))
-	request := &milvuspb.CreateIndexRequest{CollectionName: testCollectionName, FieldName: "vector", ExtraParams: described.IndexDescriptions[0].Params}
+	assert.Equal(
+		t,
+		map[string]string{"index_type": "HNSW", "M": "16", "metric_type": "COSINE"},
+		toMap(described.IndexDescriptions[0].Params),
+	)
+	request := &milvuspb.CreateIndexRequest{
+		CollectionName: testCollectionName,
+		FieldName:      "vector",
+		ExtraParams:    described.IndexDescriptions[0].Params,
+	}
 	_, err = server.CreateIndex(t.Context(), request)
 	require.NoError(t, err)
 	request.ExtraParams = makePairs("metric_type", "L2")
 	_, err = server.CreateIndex(t.Context(), request)
 	assert.ErrorIs(t, err, ErrAlreadyExists)
-	_, err = server.DescribeIndex(t.Context(), &milvuspb.DescribeIndexRequest{CollectionName: testCollectionName, FieldName: "price"})
+	_, err = server.DescribeIndex(
+		t.Context(),
+		&milvuspb.DescribeIndexRequest{CollectionName: testCollectionName, FieldName: "price"},
+	)
 	assert.ErrorIs(t, err, ErrIndexNotFound)
 }

@@ -28,8 +28,14 @@ func TestCompressionIsRefusedByNameAndNeverAsUnimplemented(t *testing.T) {
 	address := connectClient(t, server).Target()
 	for _, name := range []string{"gzip", "deflate"} {
 		t.Run(name, func(t *testing.T) {
-			compression := grpc.WithCompressor(mockCompressor(name)) //nolint:staticcheck // Its replacement needs the registry.
-			connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), compression)
+			//nolint:staticcheck // Its replacement needs the registry.
+			compression := grpc.WithCompressor(mockCompressor(name))
+			connection, err := grpc.NewClient(
+				address,
+				grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithNoProxy(),
+				compression,
+			)
 			require.NoError(t, err)
 			defer connection.Close()
 			client := milvuspb.NewMilvusServiceClient(connection)

@@ -51,7 +51,10 @@ func EncodeMetrics(collectionSchema *seguepb.Schema) *commonpb.Status {
 func EncodeRows(collectionSchema *seguepb.Schema, rows column.Batch) (fieldsData []*schemapb.FieldData, err error) {
 	fieldsData = make([]*schemapb.FieldData, len(rows))
 	for index := range rows {
-		if fieldsData[index], err = encodeColumn(schema.FindField(collectionSchema, rows[index].FieldID), &rows[index]); err != nil {
+		if fieldsData[index], err = encodeColumn(
+			schema.FindField(collectionSchema, rows[index].FieldID),
+			&rows[index],
+		); err != nil {
 			return nil, err
 		}
 	}

@@ -32,7 +32,11 @@ func decodeRows(
 
 // ConvertRows returns Milvus columns in the order of schema.NewBatch, without schema.CheckRows.
 // An absent automatic key leaves the first column empty. Vector columns alias fieldsData.
-func ConvertRows(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int) (column.Batch, error) {
+func ConvertRows(
+	collectionSchema *seguepb.Schema,
+	fieldsData []*schemapb.FieldData,
+	rowCount int,
+) (column.Batch, error) {
 	if rowCount < 1 || rowCount > MaxWriteRows {
 		return nil, newInvalidError("num_rows is %d, outside [1, %d]", rowCount, MaxWriteRows)
 	}
@@ -89,7 +93,8 @@ func checkWriteBytes(size int) error {
 // decodeColumn returns rowCount values of field. data is nil if the request omits the field.
 func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) (column.Column, error) {
 	decoded := schema.NewColumn(field)
-	if declared, expected := data.GetType(), milvusTypes[field.GetType()]; declared != schemapb.DataType_None && declared != expected &&
+	if declared, expected := data.GetType(), milvusTypes[field.GetType()]; declared != schemapb.DataType_None &&
+		declared != expected &&
 		(declared != schemapb.DataType_String || expected != schemapb.DataType_VarChar) {
 		return decoded, newInvalidError("the data has type %s, expected %s", declared, expected)
 	}
@@ -114,7 +119,12 @@ func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) 
 	}
 	// A request holds either one value per row, or only the values that are not null.
 	if source.count != rowCount && source.count != validCount {
-		return decoded, newInvalidError("the data has %d values of type %s, expected %d", source.count, milvusTypes[field.GetType()], validCount)
+		return decoded, newInvalidError(
+			"the data has %d values of type %s, expected %d",
+			source.count,
+			milvusTypes[field.GetType()],
+			validCount,
+		)
 	}
 	if err := checkWriteBytes((rowCount - validCount) * len(field.DefaultValue)); err != nil {
 		return decoded, err
@@ -135,7 +145,10 @@ func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) 
 		case field.GetNullable():
 			decoded.AppendNull()
 		default:
-			return decoded, newInvalidError("row %d has no value, and the field is not nullable and has no default", row)
+			return decoded, newInvalidError(
+				"row %d has no value, and the field is not nullable and has no default",
+				row,
+			)
 		}
 		if isValid || source.count == rowCount {
 			nextValue++
@@ -154,7 +167,12 @@ func decodeVectors(field *seguepb.Field, data *schemapb.FieldData, rowCount int)
 	case vectors.GetDim() != int64(dimension):
 		return decoded, newInvalidError("the dimension is %d, expected %d", vectors.GetDim(), dimension)
 	case len(values) != rowCount*dimension:
-		return decoded, newInvalidError("the data has %d components, expected %d rows of dimension %d", len(values), rowCount, dimension)
+		return decoded, newInvalidError(
+			"the data has %d components, expected %d rows of dimension %d",
+			len(values),
+			rowCount,
+			dimension,
+		)
 	}
 	for row, isValid := range data.GetValidData() {
 		if !isValid {

@@ -28,11 +28,15 @@ func wrapFloat32s(values []float32) *schemapb.ScalarField {
 }
 
 func wrapFloat64s(values []float64) *schemapb.ScalarField {
-	return &schemapb.ScalarField{Data: &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: values}}}
+	return &schemapb.ScalarField{
+		Data: &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: values}},
+	}
 }
 
 func wrapStrings(values []string) *schemapb.ScalarField {
-	return &schemapb.ScalarField{Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: values}}}
+	return &schemapb.ScalarField{
+		Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: values}},
+	}
 }
 
 func wrapJSON(values [][]byte) *schemapb.ScalarField {
@@ -58,14 +62,21 @@ func copyStrings(values *column.Column) []string {
 
 func encodeKeys(keys *column.Column) *schemapb.IDs {
 	if keys.Width > 0 {
-		return &schemapb.IDs{IdField: &schemapb.IDs_IntId{IntId: &schemapb.LongArray{Data: column.Cast[int64](keys.Data)}}}
+		return &schemapb.IDs{
+			IdField: &schemapb.IDs_IntId{IntId: &schemapb.LongArray{Data: column.Cast[int64](keys.Data)}},
+		}
 	}
 	return &schemapb.IDs{IdField: &schemapb.IDs_StrId{StrId: &schemapb.StringArray{Data: copyStrings(keys)}}}
 }
 
 // encodeColumn returns the Milvus form of values, with a placeholder for each null. It may alias values.
 func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldData, error) {
-	data := &schemapb.FieldData{Type: milvusTypes[field.GetType()], FieldName: field.GetName(), FieldId: int64(field.GetId()), IsDynamic: field.GetDynamic()}
+	data := &schemapb.FieldData{
+		Type:      milvusTypes[field.GetType()],
+		FieldName: field.GetName(),
+		FieldId:   int64(field.GetId()),
+		IsDynamic: field.GetDynamic(),
+	}
 	if field.GetNullable() {
 		data.ValidData = mapRows(values, func(row int) bool { return !values.IsNull(row) })
 	}
@@ -73,8 +84,10 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 	switch field.GetType() {
 	case schema.TypeVector:
 		data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
-			Dim:  int64(field.GetDimension()),
-			Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: column.Cast[float32](values.Data)}},
+			Dim: int64(field.GetDimension()),
+			Data: &schemapb.VectorField_FloatVector{
+				FloatVector: &schemapb.FloatArray{Data: column.Cast[float32](values.Data)},
+			},
 		}}
 		return data, nil
 	case schema.TypeBool:
@@ -97,7 +110,10 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 			return values.Bytes(row)
 		}))
 	case schema.TypeArray:
-		arrays := &schemapb.ArrayArray{ElementType: milvusTypes[field.GetElementType()], Data: make([]*schemapb.ScalarField, values.Len())}
+		arrays := &schemapb.ArrayArray{
+			ElementType: milvusTypes[field.GetElementType()],
+			Data:        make([]*schemapb.ScalarField, values.Len()),
+		}
 		for row := range arrays.Data {
 			var err error
 			if arrays.Data[row], err = parseArray(field.GetElementType(), values.Bytes(row)); err != nil {

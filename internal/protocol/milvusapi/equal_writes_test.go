@@ -158,7 +158,10 @@ func dialSDK(t *testing.T, server *Server, userAgent string) sdkClient {
 // startSDK connects a new client, which has no cached schema.
 func startSDK(t *testing.T, server *Server, userAgent string) sdkClient {
 	client := reconnectSDK(t, server, userAgent)
-	_, err := client.DescribeCollection(client.ctx, &milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName})
+	_, err := client.DescribeCollection(
+		client.ctx,
+		&milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName},
+	)
 	require.NoError(t, err)
 	return client
 }
@@ -184,7 +187,9 @@ func (c sdkClient) insertRow(value float32) error {
 }
 
 func (c sdkClient) deleteRows(expression string) error {
-	return getMutationError(c.Delete(c.ctx, &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: expression}))
+	return getMutationError(
+		c.Delete(c.ctx, &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: expression}),
+	)
 }
 
 func TestAutomaticKeysSkipSuppliedOnes(t *testing.T) {
@@ -362,7 +367,12 @@ func TestUnkeyedResendOfGoOrPymilvusChangesNoRow(t *testing.T) {
 		server, backend := newRowServer(t, true)
 		client := startSDK(t, server, userAgent)
 		require.NoError(t, client.insertRow(1))
-		assert.Equal(t, codes.DeadlineExceeded, status.Code(dialForResend(t, server, userAgent).insertRow(1)), userAgent)
+		assert.Equal(
+			t,
+			codes.DeadlineExceeded,
+			status.Code(dialForResend(t, server, userAgent).insertRow(1)),
+			userAgent,
+		)
 		assert.NoError(t, backend.checkSingleRow(), userAgent)
 
 		require.NoError(t, client.deleteRows("id > 0"))
@@ -440,7 +450,12 @@ func TestRefusedChangeOfTheJavaSDKIsRetriedAndEndsWithACodeThatItThrows(t *testi
 		{"grpc-python/1.70", "Upsert", 1, codes.Unavailable},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, info := addHeaders(t, "user-agent="+test.userAgent), &grpc.UnaryServerInfo{FullMethod: MethodPrefix + test.method}
+			ctx, info := addHeaders(
+				t,
+				"user-agent="+test.userAgent,
+			), &grpc.UnaryServerInfo{
+				FullMethod: MethodPrefix + test.method,
+			}
 			attemptCount := 0
 			_, err := interceptCall(ctx, &milvuspb.UpsertRequest{}, info, func(context.Context, any) (any, error) {
 				if attemptCount++; attemptCount <= test.refusalCount {

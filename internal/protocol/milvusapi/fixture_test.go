@@ -63,7 +63,10 @@ func (b *memoryBackend) GetNameAge() time.Duration { return 0 }
 
 func (b *memoryBackend) GetRouting() *seguepb.Routing {
 	return &seguepb.Routing{
-		Collections: []*Collection{b.collection}, ProxyFeatures: uint64(feature.GetSupported() &^ b.missingProxyFeatures),
+		Collections: []*Collection{
+			b.collection,
+		},
+		ProxyFeatures: uint64(feature.GetSupported() &^ b.missingProxyFeatures),
 	}
 }
 
@@ -71,7 +74,10 @@ func (b *memoryBackend) CreateCollection(_ context.Context, request *seguepb.Cre
 	if b.collection != nil {
 		return ErrAlreadyExists
 	}
-	b.collection = &Collection{Name: request.Name, Collection: &seguepb.CollectionRecord{Id: 7, Schema: request.Schema, Attributes: request.Attributes}}
+	b.collection = &Collection{
+		Name:       request.Name,
+		Collection: &seguepb.CollectionRecord{Id: 7, Schema: request.Schema, Attributes: request.Attributes},
+	}
 	return nil
 }
 
@@ -149,15 +155,29 @@ func makeSchema() *schemapb.CollectionSchema {
 		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
 		{Name: "stock", DataType: schemapb.DataType_Int8, Nullable: true},
 		{Name: "price", DataType: schemapb.DataType_Float},
-		{Name: "label", DataType: schemapb.DataType_VarChar, TypeParams: makePairs("max_length", "4"), DefaultValue: &schemapb.ValueField{Data: &schemapb.ValueField_StringData{}}},
+		{
+			Name:         "label",
+			DataType:     schemapb.DataType_VarChar,
+			TypeParams:   makePairs("max_length", "4"),
+			DefaultValue: &schemapb.ValueField{Data: &schemapb.ValueField_StringData{}},
+		},
 		{Name: "details", DataType: schemapb.DataType_JSON, Nullable: true},
-		{Name: "sizes", DataType: schemapb.DataType_Array, ElementType: schemapb.DataType_Float, TypeParams: makePairs("max_capacity", "2")},
+		{
+			Name:        "sizes",
+			DataType:    schemapb.DataType_Array,
+			ElementType: schemapb.DataType_Float,
+			TypeParams:  makePairs("max_capacity", "2"),
+		},
 		{Name: "active", DataType: schemapb.DataType_Bool},
 	}}
 }
 
 func makeScalars(name string, scalars *schemapb.ScalarField, validFlags ...bool) *schemapb.FieldData {
-	return &schemapb.FieldData{FieldName: name, Field: &schemapb.FieldData_Scalars{Scalars: scalars}, ValidData: validFlags}
+	return &schemapb.FieldData{
+		FieldName: name,
+		Field:     &schemapb.FieldData_Scalars{Scalars: scalars},
+		ValidData: validFlags,
+	}
 }
 
 func makeVectors(dimension int64, values ...float32) *schemapb.FieldData {
@@ -167,7 +187,10 @@ func makeVectors(dimension int64, values ...float32) *schemapb.FieldData {
 }
 
 func makeArrays(rows ...*schemapb.ScalarField) *schemapb.FieldData {
-	return makeScalars("sizes", &schemapb.ScalarField{Data: &schemapb.ScalarField_ArrayData{ArrayData: &schemapb.ArrayArray{Data: rows}}})
+	return makeScalars(
+		"sizes",
+		&schemapb.ScalarField{Data: &schemapb.ScalarField_ArrayData{ArrayData: &schemapb.ArrayArray{Data: rows}}},
+	)
 }
 
 func makeJSON(name, first, second string) *schemapb.FieldData {
@@ -196,7 +219,9 @@ func encodeMessage(t testing.TB, message proto.Message) []byte {
 
 func makeCreation(t testing.TB, collectionSchema *schemapb.CollectionSchema) *milvuspb.CreateCollectionRequest {
 	return &milvuspb.CreateCollectionRequest{
-		CollectionName: testCollectionName, Schema: encodeMessage(t, collectionSchema), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
+		CollectionName:   testCollectionName,
+		Schema:           encodeMessage(t, collectionSchema),
+		ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
 	}
 }
 
@@ -229,7 +254,12 @@ func connectWithBudget(t *testing.T, server *Server, budget *MemoryBudget) *grpc
 	return connection
 }
 
-func startTransport(t *testing.T, server *Server, budget *MemoryBudget, userAgent string) (*unary.Server, *grpc.ClientConn) {
+func startTransport(
+	t *testing.T,
+	server *Server,
+	budget *MemoryBudget,
+	userAgent string,
+) (*unary.Server, *grpc.ClientConn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	inlineBackend, _ := server.backend.(InlineBackend)
@@ -239,8 +269,12 @@ func startTransport(t *testing.T, server *Server, budget *MemoryBudget, userAgen
 		grpcServer.ServeConnection(connection.(*rawsocket.Conn), connection)
 	})
 	t.Cleanup(func() { _ = listener.Close() })
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
-		grpc.WithUserAgent(userAgent))
+	connection, err := grpc.NewClient(
+		listener.Addr().String(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithUserAgent(userAgent),
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return grpcServer, connection

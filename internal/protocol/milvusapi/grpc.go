@@ -38,7 +38,12 @@ func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend) unary
 }
 
 // interceptCall applies the checks that all Milvus calls share, and converts their errors.
-func interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func interceptCall(
+	ctx context.Context,
+	request any,
+	info *grpc.UnaryServerInfo,
+	handler grpc.UnaryHandler,
+) (any, error) {
 	method, isMilvus := strings.CutPrefix(info.FullMethod, MethodPrefix)
 	if !isMilvus {
 		return handler(ctx, request)
@@ -103,8 +108,13 @@ func encodeError(method string, err error) (any, error) {
 	if errorCodes.GRPCCode != codes.OK {
 		return nil, status.Error(errorCodes.GRPCCode, reason)
 	}
-	failure := &commonpb.Status{Code: errorCodes.Code, ErrorCode: errorCodes.LegacyCode, Reason: reason, Detail: reason} //nolint:staticcheck // The Node SDK reads ErrorCode.
-	output := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods().ByName(protoreflect.Name(method)).Output()
+	//nolint:staticcheck // The Node SDK reads ErrorCode.
+	failure := &commonpb.Status{Code: errorCodes.Code, ErrorCode: errorCodes.LegacyCode, Reason: reason, Detail: reason}
+	output := milvuspb.File_milvus_proto.Services().
+		ByName("MilvusService").
+		Methods().
+		ByName(protoreflect.Name(method)).
+		Output()
 	if output == failure.ProtoReflect().Descriptor() {
 		return failure, nil
 	}

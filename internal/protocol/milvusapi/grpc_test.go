@@ -15,7 +15,10 @@ import (
 
 func TestOnlyAWriteWithoutEffectGetsARetryableCode(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
-	backend.writeErrors = []error{NewError(ErrUnavailable, "backpressure"), NewError(ErrOutcomeUnknown, "%v", ErrUnavailable)}
+	backend.writeErrors = []error{
+		NewError(ErrUnavailable, "backpressure"),
+		NewError(ErrOutcomeUnknown, "%v", ErrUnavailable),
+	}
 	client := milvuspb.NewMilvusServiceClient(connectClient(t, server))
 	_, err := client.Insert(t.Context(), makeInsert())
 	assert.Equal(t, codes.Unavailable, status.Code(err))
@@ -27,13 +30,20 @@ func TestOnlyAWriteWithoutEffectGetsARetryableCode(t *testing.T) {
 func TestPermanentErrorTravelsInTheStatusWithBothCodes(t *testing.T) {
 	server, _ := newTestServer(t, makeSchema())
 	client := milvuspb.NewMilvusServiceClient(connectClient(t, server))
-	described, err := client.DescribeCollection(t.Context(), &milvuspb.DescribeCollectionRequest{CollectionName: "missing"})
+	described, err := client.DescribeCollection(
+		t.Context(),
+		&milvuspb.DescribeCollectionRequest{CollectionName: "missing"},
+	)
 	require.NoError(t, err)
 	assert.EqualValues(t, 100, described.Status.Code)
-	assert.Equal(t, commonpb.ErrorCode_CollectionNotExists, described.Status.ErrorCode) //nolint:staticcheck // The Node SDK reads it.
+	//nolint:staticcheck // The Node SDK reads it.
+	assert.Equal(t, commonpb.ErrorCode_CollectionNotExists, described.Status.ErrorCode)
 
 	otherDatabase := metadata.AppendToOutgoingContext(t.Context(), "dbname", "other")
-	loaded, err := client.LoadCollection(otherDatabase, &milvuspb.LoadCollectionRequest{CollectionName: testCollectionName})
+	loaded, err := client.LoadCollection(
+		otherDatabase,
+		&milvuspb.LoadCollectionRequest{CollectionName: testCollectionName},
+	)
 	require.NoError(t, err)
 	assert.EqualValues(t, 800, loaded.Code)
 }

@@ -81,7 +81,8 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 	if err == nil && !i.hasSameRows(result) && i.views != nil && result.Views != nil {
 		repeatSearch()
 	}
-	if err == nil && !i.hasSameRows(result) && slices.ContainsFunc(result.Views, (*seguepb.IterationView).GetIsRebuilt) {
+	if err == nil && !i.hasSameRows(result) &&
+		slices.ContainsFunc(result.Views, (*seguepb.IterationView).GetIsRebuilt) {
 		search.AvoidsRebuiltViews = true
 		repeatSearch()
 	}
@@ -183,7 +184,9 @@ func (i *iteration) searchAtFirstPagePrecision(
 	if err != nil || result.Fingerprint == nil || !result.HasFloat64Distances {
 		return result, err
 	}
-	if !i.hasSameRows(SearchResult{Fingerprint: new(*result.Fingerprint - float64FingerprintSalt), Views: result.Views}) {
+	if !i.hasSameRows(
+		SearchResult{Fingerprint: new(*result.Fingerprint - float64FingerprintSalt), Views: result.Views},
+	) {
 		return result, nil
 	}
 	i.usesFloat32 = true

@@ -56,7 +56,8 @@ func (b *viewBackend) Search(
 	}
 	result.Views[0].IsRebuilt = b.hasViewCopy && !request.AvoidsRebuiltViews
 	views := request.Iteration.GetViews()
-	if b.canRestore && len(views) == 1 && views[0].GetEndSequence() == 9 || b.hasViewCopy && request.AvoidsRebuiltViews {
+	if b.canRestore && len(views) == 1 && views[0].GetEndSequence() == 9 ||
+		b.hasViewCopy && request.AvoidsRebuiltViews {
 		*result.Fingerprint, result.Views[0].OutputFingerprint = 0, 0
 	}
 	return result, nil

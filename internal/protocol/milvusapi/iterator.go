@@ -56,8 +56,14 @@ func (p *iteratorParameters) hasRangeCursor() bool { return p.isIterator && !p.h
 
 // checkCollection refuses to continue an iteration after its name or alias has moved.
 func (p *iteratorParameters) checkCollection(collection *Collection) error {
-	if p.collectionID != "" && p.collectionID != "0" && p.collectionID != strconv.FormatInt(getCollectionID(collection), 10) {
-		return NewError(ErrCollectionNotFound, "the iterator began on collection ID %.64s, but the name now has ID %d", p.collectionID, getCollectionID(collection))
+	if p.collectionID != "" && p.collectionID != "0" &&
+		p.collectionID != strconv.FormatInt(getCollectionID(collection), 10) {
+		return NewError(
+			ErrCollectionNotFound,
+			"the iterator began on collection ID %.64s, but the name now has ID %d",
+			p.collectionID,
+			getCollectionID(collection),
+		)
 	}
 	return nil
 }
@@ -88,7 +94,11 @@ func (i *iteration) searchPage(
 	ctx context.Context, search SearchRequest, parameters *searchParameters, maxRowCount int,
 ) (SearchResult, *schemapb.SearchIteratorV2Results, error) {
 	if search.GetQueryCount() != 1 || search.Offset != 0 {
-		return SearchResult{}, nil, newInvalidError("a search iterator needs nq 1 and offset 0, not %d and %d", search.GetQueryCount(), search.Offset)
+		return SearchResult{}, nil, newInvalidError(
+			"a search iterator needs nq 1 and offset 0, not %d and %d",
+			search.GetQueryCount(),
+			search.Offset,
+		)
 	}
 	iterator := parameters.iterator
 	if err := iterator.checkCollection(i.collection); err != nil {
@@ -137,7 +147,13 @@ func (i *iteration) searchAfterCursor(
 	ctx context.Context, search SearchRequest, lastDistance float32, maxRowCount int,
 ) (SearchResult, error) {
 	if i.lastKey != nil {
-		if page, err := i.searchRestOfGroup(ctx, search, lastDistance, maxRowCount); err != nil || len(page.Distances) > 0 {
+		if page, err := i.searchRestOfGroup(
+			ctx,
+			search,
+			lastDistance,
+			maxRowCount,
+		); err != nil ||
+			len(page.Distances) > 0 {
 			return page, err
 		}
 	}
@@ -159,7 +175,11 @@ func (i *iteration) searchRestOfGroup(
 	}
 	keyField := schema.FindPrimaryKey(getSchema(i.collection))
 	if width := schema.NewColumn(keyField).Width; width != 0 && width != len(i.lastKey) {
-		return SearchResult{}, newInvalidError("the key in search_iter_id has %d bytes, expected %d", len(i.lastKey), width)
+		return SearchResult{}, newInvalidError(
+			"the key in search_iter_id has %d bytes, expected %d",
+			len(i.lastKey),
+			width,
+		)
 	}
 	rest := restrictToDistance(search, distance)
 	rest.Filter, rest.Limit = filter.And(search.Filter, filter.MatchGreater(keyField, i.lastKey)), search.Limit+1
@@ -199,8 +219,11 @@ func (i *iteration) searchNextGroups(ctx context.Context, search SearchRequest, 
 		case i.mayDivideGroups:
 			return i.divideGroup(page, search.Limit), nil
 		case search.Limit >= maxRowCount:
-			return SearchResult{}, newInvalidError("search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
-				maxRowCount, convertScore(tiedDistance, search.Metric))
+			return SearchResult{}, newInvalidError(
+				"search iterator: more than %d rows have the score %v; narrow the filter or name fewer output_fields",
+				maxRowCount,
+				convertScore(tiedDistance, search.Metric),
+			)
 		}
 		search = restrictToDistance(search, tiedDistance)
 		search.Limit = min(max(16*search.Limit, 1024), maxRowCount)

@@ -31,7 +31,9 @@ func (b *precisionBackend) Search(
 
 // readFirstScore is readPage on a precisionBackend. The cursor stays 0, so each page has the first row.
 func (c *handleClient) readFirstScore(supportsFloat64 bool) (float32, error) {
-	response, err := NewServer(&precisionBackend{c.backend, []float32{1, 2, 3}, supportsFloat64}).Search(c.ctx, c.request)
+	response, err := NewServer(
+		&precisionBackend{c.backend, []float32{1, 2, 3}, supportsFloat64},
+	).Search(c.ctx, c.request)
 	if err != nil {
 		return 0, err
 	}

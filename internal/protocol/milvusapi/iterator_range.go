@@ -45,7 +45,9 @@ func (i *iteration) searchRangePage(ctx context.Context, search SearchRequest, r
 	hasRoundedCursor := roundDecimal >= 0 && !math.IsInf(float64(*search.MinDistance), 0)
 	if i.handle == 0 {
 		if hasRoundedCursor {
-			return SearchResult{}, newInvalidError("this search iterator cannot combine round_decimal with range_filter")
+			return SearchResult{}, newInvalidError(
+				"this search iterator cannot combine round_decimal with range_filter",
+			)
 		}
 		return i.searchFirstRangePage(ctx, search)
 	}

@@ -31,7 +31,8 @@ func (b sortedBackend) Search(_ context.Context, _ *Collection, request *SearchR
 	}
 	result := SearchResult{Rows: column.Batch{{Width: 8}}}
 	for key, distance := range b.distances {
-		if distance >= *request.MinDistance && (request.MaxDistance == nil || distance < *request.MaxDistance) && len(result.Distances) < request.Limit {
+		if distance >= *request.MinDistance && (request.MaxDistance == nil || distance < *request.MaxDistance) &&
+			len(result.Distances) < request.Limit {
 			result.Rows[0].AppendInt64(int64(key))
 			result.Distances = append(result.Distances, distance)
 		}
@@ -51,19 +52,31 @@ func TestSearchIteratorReturnsEachRowOnceThroughTiesAndInfinities(t *testing.T) 
 	for trial := range 100 {
 		var distances []float32
 		for _, distance := range []float32{-infinity, -1, 0, math.SmallestNonzeroFloat32, 1, getNextDistance(1), math.MaxFloat32, infinity} {
-			distances = append(distances, slices.Repeat([]float32{distance}, []int{0, 1, 2, 5, 1500}[random.IntN(5)])...)
+			distances = append(
+				distances,
+				slices.Repeat([]float32{distance}, []int{0, 1, 2, 5, 1500}[random.IntN(5)])...)
 		}
 		batchSize, lastBound, rowCount := 1+random.IntN(8), "", 0
 		for {
 			// Each page comes from a new server, as after a restart.
-			response, err := NewServer(sortedBackend{backend, distances}).Search(t.Context(), makePageRequest(t, []string{"L2", "IP"}[trial%2], batchSize, lastBound))
+			response, err := NewServer(
+				sortedBackend{backend, distances},
+			).Search(t.Context(), makePageRequest(t, []string{"L2", "IP"}[trial%2], batchSize, lastBound))
 			require.NoError(t, err)
 			keys := response.Results.Ids.GetIntId().GetData()
 			if len(keys) == 0 {
 				break
 			}
-			require.Equal(t, []int64{int64(rowCount), int64(rowCount + len(keys) - 1)}, []int64{keys[0], keys[len(keys)-1]})
-			require.True(t, len(keys) <= batchSize || distances[keys[0]] == distances[keys[len(keys)-1]], "only one group of ties may exceed the batch size")
+			require.Equal(
+				t,
+				[]int64{int64(rowCount), int64(rowCount + len(keys) - 1)},
+				[]int64{keys[0], keys[len(keys)-1]},
+			)
+			require.True(
+				t,
+				len(keys) <= batchSize || distances[keys[0]] == distances[keys[len(keys)-1]],
+				"only one group of ties may exceed the batch size",
+			)
 			rowCount, lastBound = rowCount+len(keys), fmt.Sprint(response.Results.SearchIteratorV2Results.LastBound)
 		}
 		require.Len(t, distances, rowCount)
@@ -72,7 +85,9 @@ func TestSearchIteratorReturnsEachRowOnceThroughTiesAndInfinities(t *testing.T) 
 
 func TestSearchIteratorRefusesMoreTiesThanAPageHolds(t *testing.T) {
 	_, backend := newTestServer(t, makeSchema())
-	_, err := NewServer(sortedBackend{backend, make([]float32, maxTieRows+1)}).Search(t.Context(), makePageRequest(t, "L2", 10, ""))
+	_, err := NewServer(
+		sortedBackend{backend, make([]float32, maxTieRows+1)},
+	).Search(t.Context(), makePageRequest(t, "L2", 10, ""))
 	require.ErrorContains(t, err, "more than 262143 rows have the score 0")
 }
 

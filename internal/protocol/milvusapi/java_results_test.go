@@ -14,7 +14,11 @@ import (
 // unevenBackend searches exactly, and gives the first of two query vectors one hit, and the second two.
 type unevenBackend struct{ sortedBackend }
 
-func (b unevenBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
+func (b unevenBackend) Search(
+	ctx context.Context,
+	collection *Collection,
+	request *SearchRequest,
+) (SearchResult, error) {
 	request.Exact, request.MinDistance = true, new(float32)
 	result, err := b.sortedBackend.Search(ctx, collection, request)
 	result.HitCounts = []uint32{1, 2}

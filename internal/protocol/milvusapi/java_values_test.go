@@ -21,9 +21,17 @@ func TestKnownBugJavaSDKChangesEmptyKeysAndLargeIntegers(t *testing.T) {
 		{Name: "id", DataType: schemapb.DataType_VarChar, IsPrimaryKey: true, TypeParams: makePairs("max_length", "4")},
 		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: makePairs("dim", "2")},
 	}})
-	_, err := server.Insert(t.Context(), &milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: []*schemapb.FieldData{
-		makeScalars("id", wrapStrings([]string{"", "a"})), makeVectors(2, 1, 2, 3, 4), makeJSON("$meta", `{"hash":18446744073709551615}`, `{}`),
-	}})
+	_, err := server.Insert(
+		t.Context(),
+		&milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: []*schemapb.FieldData{
+			makeScalars(
+				"id",
+				wrapStrings([]string{"", "a"}),
+			),
+			makeVectors(2, 1, 2, 3, 4),
+			makeJSON("$meta", `{"hash":18446744073709551615}`, `{}`),
+		}},
+	)
 	require.NoError(t, err)
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(userAgentHeader, "grpc-java-netty/1.59"))
 
@@ -37,12 +45,22 @@ func TestKnownBugJavaSDKChangesEmptyKeysAndLargeIntegers(t *testing.T) {
 		knownbug.ExpectFailure(t, "BUG-873", violation)
 	})
 	t.Run("large integer", func(t *testing.T) {
-		response, err := server.Query(ctx, &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: `id != "b"`, OutputFields: []string{"hash"}})
+		response, err := server.Query(
+			ctx,
+			&milvuspb.QueryRequest{
+				CollectionName: testCollectionName,
+				Expr:           `id != "b"`,
+				OutputFields:   []string{"hash"},
+			},
+		)
 		require.NoError(t, err)
 		index := slices.IndexFunc(response.GetFieldsData(), (*schemapb.FieldData).GetIsDynamic)
 		require.GreaterOrEqual(t, index, 0)
 		var values map[string]*big.Int
-		require.NoError(t, json.Unmarshal(response.GetFieldsData()[index].GetScalars().GetJsonData().GetData()[0], &values))
+		require.NoError(
+			t,
+			json.Unmarshal(response.GetFieldsData()[index].GetScalars().GetJsonData().GetData()[0], &values),
+		)
 		var violation error
 		if !values["hash"].IsInt64() {
 			violation = fmt.Errorf("FieldDataWrapper truncates the dynamic value %s to a long", values["hash"])

@@ -52,7 +52,12 @@ func TestUnknownFieldsOfAColumnAreRefusedUnlessTheyRepeatItsNulls(t *testing.T) 
 		return checkKnownFields(&milvuspb.InsertRequest{FieldsData: []*schemapb.FieldData{data}})
 	}
 	makeNullable := func(flags ...byte) *schemapb.FieldData {
-		return makeScalars("stock", addUnknownField(wrapInt32s([]int32{1}), scalarValidityNumber, flags...), false, true)
+		return makeScalars(
+			"stock",
+			addUnknownField(wrapInt32s([]int32{1}), scalarValidityNumber, flags...),
+			false,
+			true,
+		)
 	}
 	require.NoError(t, checkColumn(makeNullable(0, 1)))
 	require.ErrorContains(t, checkColumn(makeNullable(1, 0)), "field number 17 of ScalarField")

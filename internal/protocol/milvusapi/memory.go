@@ -99,7 +99,11 @@ func (r *Reservation) Grow(byteCount int) error {
 	size := r.size + int64(byteCount)
 	limit := r.budget.getLimit(size)
 	if size > limit {
-		return newInvalidError("the request needs %d bytes of memory when decoded, and the limit is %d; send smaller requests", size, limit)
+		return newInvalidError(
+			"the request needs %d bytes of memory when decoded, and the limit is %d; send smaller requests",
+			size,
+			limit,
+		)
 	}
 	if !r.budget.tryAddBytes(int64(byteCount), limit) {
 		return r.budget.reportOverload(r.budget.capacity, "request memory")

@@ -13,7 +13,9 @@ import (
 func TestKnownBugNodeDeleteWithAListOfIntegersOnADynamicFieldIsAccepted(t *testing.T) {
 	backend := newKeyBackend(t)
 	_, err := NewServer(backend).Delete(newNodeContext(t), &milvuspb.DeleteRequest{
-		CollectionName: backend.collection.GetName(), Expr: "cost in {list}", ExprTemplateValues: makeIntegerTemplate(5, 19),
+		CollectionName:     backend.collection.GetName(),
+		Expr:               "cost in {list}",
+		ExprTemplateValues: makeIntegerTemplate(5, 19),
 	})
 	knownbug.ExpectFailure(t, "BUG-644", err)
 }

@@ -25,7 +25,10 @@ type isolatedService struct {
 	insertStarted chan struct{}
 }
 
-func (*isolatedService) CheckHealth(context.Context, *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
+func (*isolatedService) CheckHealth(
+	context.Context,
+	*milvuspb.CheckHealthRequest,
+) (*milvuspb.CheckHealthResponse, error) {
 	return &milvuspb.CheckHealthResponse{}, nil
 }
 
@@ -44,7 +47,12 @@ func TestHealthChecksDoNotKeepNodeOnAnIsolatedProxy(t *testing.T) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
-		config, service := NewTransportConfig(NewMemoryBudget(1<<30), nil), &isolatedService{insertStarted: make(chan struct{})}
+		config, service := NewTransportConfig(
+			NewMemoryBudget(1<<30),
+			nil,
+		), &isolatedService{
+			insertStarted: make(chan struct{}),
+		}
 		config.MaxBusyConnectionAge = time.Microsecond
 		server := unary.NewServer(config, &rawsocket.Poller{})
 		milvuspb.RegisterMilvusServiceServer(server, service)

@@ -15,7 +15,11 @@ type distanceBackend struct {
 	distance float32
 }
 
-func (b *distanceBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
+func (b *distanceBackend) Search(
+	ctx context.Context,
+	collection *Collection,
+	request *SearchRequest,
+) (SearchResult, error) {
 	result, err := b.keyBackend.Search(ctx, collection, request)
 	result.Distances[0] = b.distance
 	return result, err
@@ -33,7 +37,16 @@ func TestNodeGetsTheRoundedScoreOfOtherClients(t *testing.T) {
 	backend := &distanceBackend{keyBackend: newKeyBackend(t)}
 	server := NewServer(backend)
 	for digitCount := range 7 {
-		request := makeSearch(t, []float32{1, 0}, "topk", "1", "metric_type", "IP", "round_decimal", strconv.Itoa(digitCount))
+		request := makeSearch(
+			t,
+			[]float32{1, 0},
+			"topk",
+			"1",
+			"metric_type",
+			"IP",
+			"round_decimal",
+			strconv.Itoa(digitCount),
+		)
 		for _, distance := range []float32{0, 0.000001, -0.000001, 0.01, 0.5, 0.7, -0.7, 0.7006, 1, -3.141592, 1e9} {
 			backend.distance = distance
 			expected, err := server.Search(t.Context(), request)

@@ -27,7 +27,11 @@ type projection struct {
 func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projection, error) {
 	var resolved projection
 	if len(names) > maxOutputFieldCount {
-		return resolved, newInvalidError("output_fields has %d names, and the limit is %d", len(names), maxOutputFieldCount)
+		return resolved, newInvalidError(
+			"output_fields has %d names, and the limit is %d",
+			len(names),
+			maxOutputFieldCount,
+		)
 	}
 	dynamicField := schema.FindDynamicField(collectionSchema)
 	for _, padded := range names {

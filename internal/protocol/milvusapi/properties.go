@@ -97,7 +97,11 @@ func encodeConsistencyLevel(value string) ([]byte, error) {
 			return []byte(name), nil
 		}
 	}
-	return nil, newInvalidError("%s is %.64q, expected Strong, Session, Bounded or Eventually", consistencyProperty, value)
+	return nil, newInvalidError(
+		"%s is %.64q, expected Strong, Session, Bounded or Eventually",
+		consistencyProperty,
+		value,
+	)
 }
 
 func checkProperty(collectionSchema *seguepb.Schema, name, value string) error {

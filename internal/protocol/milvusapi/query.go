@@ -45,7 +45,12 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
 	}
-	options.Filter, err = parseFilter(findReservation(ctx), collection, request.GetExpr(), request.GetExprTemplateValues())
+	options.Filter, err = parseFilter(
+		findReservation(ctx),
+		collection,
+		request.GetExpr(),
+		request.GetExprTemplateValues(),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +58,10 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 		return nil, err
 	}
 	response := &milvuspb.QueryResults{
-		Status: newSuccess(), CollectionName: collection.GetName(), PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
-		SessionTs: iterator.getSessionTimestamp(),
+		Status:           newSuccess(),
+		CollectionName:   collection.GetName(),
+		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
+		SessionTs:        iterator.getSessionTimestamp(),
 	}
 	isCount := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), countFieldName) }
 	switch names := request.GetOutputFields(); {
@@ -74,7 +81,10 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 }
 
 // decodeQueryParameters returns a limit of 0 if the request has none.
-func decodeQueryParameters(pairs []*commonpb.KeyValuePair, iterator *iteratorParameters) (offset, limit int, err error) {
+func decodeQueryParameters(
+	pairs []*commonpb.KeyValuePair,
+	iterator *iteratorParameters,
+) (offset, limit int, err error) {
 	for _, pair := range pairs {
 		switch pair.GetKey() {
 		case "limit":
@@ -96,16 +106,31 @@ func decodeQueryParameters(pairs []*commonpb.KeyValuePair, iterator *iteratorPar
 	return offset, limit, nil
 }
 
-func (s *Server) readCount(ctx context.Context, collection *Collection, options ReadOptions, response *milvuspb.QueryResults) error {
+func (s *Server) readCount(
+	ctx context.Context,
+	collection *Collection,
+	options ReadOptions,
+	response *milvuspb.QueryResults,
+) error {
 	rowCount, err := s.backend.Count(ctx, collection, options)
 	response.OutputFields = []string{countFieldName}
-	response.FieldsData = []*schemapb.FieldData{{
-		Type: schemapb.DataType_Int64, FieldName: countFieldName, Field: &schemapb.FieldData_Scalars{Scalars: wrapInt64s([]int64{int64(rowCount)})},
-	}}
+	response.FieldsData = []*schemapb.FieldData{
+		{
+			Type:      schemapb.DataType_Int64,
+			FieldName: countFieldName,
+			Field:     &schemapb.FieldData_Scalars{Scalars: wrapInt64s([]int64{int64(rowCount)})},
+		},
+	}
 	return err
 }
 
-func (s *Server) readRows(ctx context.Context, collection *Collection, options ReadOptions, names []string, response *milvuspb.QueryResults) error {
+func (s *Server) readRows(
+	ctx context.Context,
+	collection *Collection,
+	options ReadOptions,
+	names []string,
+	response *milvuspb.QueryResults,
+) error {
 	output, err := resolveProjection(getSchema(collection), names)
 	if err != nil {
 		return err
@@ -122,7 +147,10 @@ func (s *Server) readRows(ctx context.Context, collection *Collection, options R
 		return err
 	}
 	if rows.Len() > maxRowCount {
-		return newInvalidError("the result exceeds the limit of %d rows for these output_fields; set a lower limit", maxRowCount)
+		return newInvalidError(
+			"the result exceeds the limit of %d rows for these output_fields; set a lower limit",
+			maxRowCount,
+		)
 	}
 	response.OutputFields = output.listNames()
 	response.FieldsData, err = output.encodeRows(rows)

@@ -19,15 +19,32 @@ func newIndexedServer(t testing.TB, indexParameters ...string) (*Server, *memory
 	server, backend := newTestServer(t, makeSchema())
 	_, err := server.Insert(t.Context(), makeInsert())
 	require.NoError(t, err)
-	_, err = server.CreateIndex(t.Context(), &milvuspb.CreateIndexRequest{CollectionName: testCollectionName, FieldName: "vector", ExtraParams: makePairs(indexParameters...)})
+	_, err = server.CreateIndex(
+		t.Context(),
+		&milvuspb.CreateIndexRequest{
+			CollectionName: testCollectionName,
+			FieldName:      "vector",
+			ExtraParams:    makePairs(indexParameters...),
+		},
+	)
 	require.NoError(t, err)
 	return server, backend
 }
 
 func TestSearchConvertsSimilaritiesToDistancesAndBack(t *testing.T) {
 	server, backend := newIndexedServer(t, "metric_type", "IP")
-	response, err := server.Search(t.Context(), makeSearch(t, []float32{1, 0},
-		"offset", "3", "round_decimal", "2", "ignore_growing", "False", "params", `{"nprobe":9,"probe_count":7,"ef":null,"radius":0.5,"range_filter":0.75,"exact":true}`))
+	response, err := server.Search(t.Context(), makeSearch(
+		t,
+		[]float32{1, 0},
+		"offset",
+		"3",
+		"round_decimal",
+		"2",
+		"ignore_growing",
+		"False",
+		"params",
+		`{"nprobe":9,"probe_count":7,"ef":null,"radius":0.5,"range_filter":0.75,"exact":true}`,
+	))
 	require.NoError(t, err)
 	search := backend.lastSearch
 	assert.Equal(t, []any{3, 2, 7, true}, []any{search.Offset, search.Limit, search.ProbeCount, search.Exact})
@@ -44,7 +61,10 @@ func TestFlatIndexMakesSearchesExactUntilItIsDropped(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, backend.lastSearch.Exact)
 	assert.Equal(t, []float32{-0.756, 0.25}, response.Results.Scores)
-	_, err = server.DropIndex(t.Context(), &milvuspb.DropIndexRequest{CollectionName: testCollectionName, IndexName: "vector"})
+	_, err = server.DropIndex(
+		t.Context(),
+		&milvuspb.DropIndexRequest{CollectionName: testCollectionName, IndexName: "vector"},
+	)
 	require.NoError(t, err)
 	_, err = server.Search(t.Context(), makeSearch(t, []float32{1, 0}))
 	require.NoError(t, err)
@@ -78,7 +98,10 @@ func TestInvalidSearchNamesItsParameter(t *testing.T) {
 
 func TestQueryReturnsTypedColumnsForZeroRowsAndChecksItsParameters(t *testing.T) {
 	server, _ := newTestServer(t, makeSchema())
-	result, err := server.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id == 1", OutputFields: []string{"label"}})
+	result, err := server.Query(
+		t.Context(),
+		&milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id == 1", OutputFields: []string{"label"}},
+	)
 	require.NoError(t, err)
 	assert.NotNil(t, findFieldData(result.FieldsData, "label").GetScalars().GetStringData())
 	assert.NotNil(t, findFieldData(result.FieldsData, "id").GetScalars().GetLongData())
@@ -115,11 +138,21 @@ func TestConsistencyLevelsMapToStrongOrBounded(t *testing.T) {
 		{commonpb.ConsistencyLevel_Strong, true, old, false},
 		{commonpb.ConsistencyLevel_Strong, true, recent, true},
 	} {
-		request := &milvuspb.QueryRequest{ConsistencyLevel: test.level, UseDefaultConsistency: test.useDefault, GuaranteeTimestamp: test.timestamp}
+		request := &milvuspb.QueryRequest{
+			ConsistencyLevel:      test.level,
+			UseDefaultConsistency: test.useDefault,
+			GuaranteeTimestamp:    test.timestamp,
+		}
 		assert.Equal(t, test.expectedStrong, isStrong(backend.collection, request), "%+v", test)
 	}
 	backend.collection.Collection.Attributes[consistencyKey] = []byte("Strong")
-	assert.True(t, isStrong(backend.collection, &milvuspb.QueryRequest{UseDefaultConsistency: true, GuaranteeTimestamp: eventualTimestamp}))
+	assert.True(
+		t,
+		isStrong(
+			backend.collection,
+			&milvuspb.QueryRequest{UseDefaultConsistency: true, GuaranteeTimestamp: eventualTimestamp},
+		),
+	)
 }
 
 func FuzzSearch(f *testing.F) {

@@ -38,7 +38,14 @@ func TestCreationThatTheFirstReleaseServedCanBeRepeated(t *testing.T) {
 	backend.collection.Collection.Attributes[propertyPrefix+consistencyProperty] = []byte(`"0"`)
 	for description, expected := range map[string]error{"shoes": nil, "hats": ErrAlreadyExists} {
 		request := makeCreation(t, makeSchema())
-		request.Properties = makePairs(isolationProperty, "false", descriptionProperty, description, consistencyProperty, "0")
+		request.Properties = makePairs(
+			isolationProperty,
+			"false",
+			descriptionProperty,
+			description,
+			consistencyProperty,
+			"0",
+		)
 		_, err := server.CreateCollection(t.Context(), request)
 		require.ErrorIs(t, err, expected)
 	}
@@ -46,12 +53,17 @@ func TestCreationThatTheFirstReleaseServedCanBeRepeated(t *testing.T) {
 
 func TestOnlyAPlainListOfAnEarlierKeyIsRefused(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
-	previous := &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: []*seguepb.Field{{Name: "label", PrimaryKey: true}}}}
+	previous := &seguepb.CollectionRecord{
+		Schema: &seguepb.Schema{Fields: []*seguepb.Field{{Name: "label", PrimaryKey: true}}},
+	}
 	require.NoError(t, catalog.AddPredecessors(
 		backend.collection.Collection, testCollectionName, []*seguepb.CollectionRecord{previous}))
 	client := milvuspb.NewMilvusServiceClient(connectClient(t, server))
 	for text, expectedCode := range map[string]int32{`label in ['a]', "b"]`: 109, `label in ['a'] and stock in [1]`: 0} {
-		response, err := client.Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: text})
+		response, err := client.Delete(
+			t.Context(),
+			&milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: text},
+		)
 		require.NoError(t, err)
 		require.Equal(t, expectedCode, response.GetStatus().GetCode(), text)
 	}

@@ -77,7 +77,10 @@ func TestCallsThatShareAKeyButNotTheirPayloadHaveDifferentIDs(t *testing.T) {
 			_, err := server.Insert(ctx, request)
 			require.NoError(t, err)
 		}
-		_, err := server.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: changed.FieldsData})
+		_, err := server.Upsert(
+			ctx,
+			&milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: changed.FieldsData},
+		)
 		require.NoError(t, err)
 		_, err = server.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "id in [1, 2]"})
 		require.NoError(t, err)
@@ -92,7 +95,10 @@ func TestCallsThatShareAKeyButNotTheirPayloadHaveDifferentIDs(t *testing.T) {
 func TestResendReturnsTheAutomaticKeysOfOneLogAlsoAfterASplit(t *testing.T) {
 	makeShards := func(shardCount uint64) (shards []*seguepb.Shard) {
 		for index := range shardCount {
-			hashRange := &seguepb.HashRange{Start: schema.HashSpace / shardCount * index, End: schema.HashSpace / shardCount * (index + 1)}
+			hashRange := &seguepb.HashRange{
+				Start: schema.HashSpace / shardCount * index,
+				End:   schema.HashSpace / shardCount * (index + 1),
+			}
 			shards = append(shards, &seguepb.Shard{Log: uint32(index * 8 / shardCount % 4), Range: hashRange})
 		}
 		return shards
@@ -105,7 +111,9 @@ func TestResendReturnsTheAutomaticKeysOfOneLogAlsoAfterASplit(t *testing.T) {
 		}
 		server, backend := newTestServer(t, collectionSchema)
 		request := &milvuspb.InsertRequest{
-			CollectionName: testCollectionName, NumRows: 100, FieldsData: []*schemapb.FieldData{makeVectors(2, make([]float32, 200)...)},
+			CollectionName: testCollectionName,
+			NumRows:        100,
+			FieldsData:     []*schemapb.FieldData{makeVectors(2, make([]float32, 200)...)},
 		}
 		backend.collection.Collection.Shards = makeShards(8)
 		first, err := server.Insert(addHeaders(t, "idempotency-key=a"), request)

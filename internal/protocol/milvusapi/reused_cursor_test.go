@@ -16,7 +16,11 @@ import (
 // cursorBackend returns the rows of a sortedBackend from a view that supports iterations.
 type cursorBackend struct{ sortedBackend }
 
-func (b cursorBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
+func (b cursorBackend) Search(
+	ctx context.Context,
+	collection *Collection,
+	request *SearchRequest,
+) (SearchResult, error) {
 	result, err := b.sortedBackend.Search(ctx, collection, request)
 	result.Fingerprint = new(uint32)
 	return result, err
@@ -79,7 +83,10 @@ func (c *cursorClient) searchWithCursor(vector []float32) (*milvuspb.SearchResul
 	request := makeSearch(c.t, vector, "topk", "2", "metric_type", "L2", "iterator", "True", "search_iter_v2", "True",
 		"search_iter_last_bound", c.lastBound, "search_iter_id", c.token)
 	request.GuaranteeTimestamp = c.timestamp
-	return c.server.Search(metadata.NewIncomingContext(c.t.Context(), metadata.Pairs(userAgentHeader, "grpc-java")), request)
+	return c.server.Search(
+		metadata.NewIncomingContext(c.t.Context(), metadata.Pairs(userAgentHeader, "grpc-java")),
+		request,
+	)
 }
 
 func TestJavaSearchWithTheCursorOfAnotherVectorIsRefused(t *testing.T) {
@@ -95,7 +102,10 @@ func TestKnownBugJavaSearchWithTheCursorOfItsVectorOmitsTheBestHits(t *testing.T
 	_, err := client.readScores(2)
 	require.NoError(t, err)
 	var violation error
-	if response, err := client.searchWithCursor([]float32{1, 0}); err == nil && response.GetResults().GetScores()[0] != 0 {
+	if response, err := client.searchWithCursor(
+		[]float32{1, 0},
+	); err == nil &&
+		response.GetResults().GetScores()[0] != 0 {
 		violation = errors.New("the search has continued the iterator")
 	}
 	knownbug.ExpectFailure(t, "BUG-750", violation)

@@ -48,7 +48,11 @@ func checkName(kind, name string) error {
 	for index, character := range name {
 		isLetter := character == '_' || 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z'
 		if !isLetter && (index == 0 || character < '0' || character > '9') {
-			return newInvalidError("%s name %q must consist of letters, digits and underscores, and not start with a digit", kind, name)
+			return newInvalidError(
+				"%s name %q must consist of letters, digits and underscores, and not start with a digit",
+				kind,
+				name,
+			)
 		}
 	}
 	return nil
@@ -89,7 +93,11 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 	case source.GetEnableNamespace():
 		return nil, newUnsupportedError("namespaces")
 	case len(source.GetFields()) > maxFieldCount:
-		return nil, newInvalidError("the schema has %d fields, and the limit is %d", len(source.GetFields()), maxFieldCount)
+		return nil, newInvalidError(
+			"the schema has %d fields, and the limit is %d",
+			len(source.GetFields()),
+			maxFieldCount,
+		)
 	}
 	if err := checkKnownFields(source); err != nil {
 		return nil, err
@@ -121,10 +129,17 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 		return nil, newInvalidError("the schema has %d primary keys, expected 1", keyCount)
 	}
 	if vectorCount < 1 || vectorCount > maxVectorFieldCount {
-		return nil, newInvalidError("the schema has %d vector fields, outside [1, %d]", vectorCount, maxVectorFieldCount)
+		return nil, newInvalidError(
+			"the schema has %d vector fields, outside [1, %d]",
+			vectorCount,
+			maxVectorFieldCount,
+		)
 	}
 	if hasDynamicField {
-		decoded.Fields = append(decoded.Fields, &seguepb.Field{Name: dynamicFieldName, Type: schema.TypeJSON, Dynamic: true})
+		decoded.Fields = append(
+			decoded.Fields,
+			&seguepb.Field{Name: dynamicFieldName, Type: schema.TypeJSON, Dynamic: true},
+		)
 	}
 	for index, field := range decoded.Fields {
 		field.Id = uint32(schema.FirstFieldID + index)
@@ -164,7 +179,11 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 	case dataType == schema.TypeVector && field.Nullable:
 		return nil, newUnsupportedError("nullable vector fields")
 	case len(field.Description) > maxAttributeBytes:
-		return nil, newInvalidError("the description has %d bytes, and the limit is %d", len(field.Description), maxAttributeBytes)
+		return nil, newInvalidError(
+			"the description has %d bytes, and the limit is %d",
+			len(field.Description),
+			maxAttributeBytes,
+		)
 	}
 	if err := decodeTypeParameters(field, source); err != nil {
 		return nil, err
@@ -192,7 +211,10 @@ func decodeTypeParameters(field *seguepb.Field, source *schemapb.FieldSchema) (e
 	case schema.TypeVector:
 		field.Dimension, err = parseSize("dim", maxDimension)
 	case schema.TypeArray:
-		if field.ElementType, err = decodeType(source.GetElementType()); err != nil || field.ElementType > schema.TypeString {
+		if field.ElementType, err = decodeType(
+			source.GetElementType(),
+		); err != nil ||
+			field.ElementType > schema.TypeString {
 			return newUnsupportedError("array element type %s", source.GetElementType())
 		}
 		field.MaxCapacity, err = parseSize("max_capacity", maxArrayCapacity)
@@ -294,7 +316,9 @@ func encodeDefaultValue(field *seguepb.Field) *schemapb.ValueField {
 // encodeSchema returns the schema as clients see it, without the dynamic field.
 func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 	encoded := &schemapb.CollectionSchema{
-		Name: collection.GetName(), Description: string(getAttribute(collection, descriptionKey)), DbName: defaultDatabase,
+		Name:        collection.GetName(),
+		Description: string(getAttribute(collection, descriptionKey)),
+		DbName:      defaultDatabase,
 	}
 	for _, field := range getSchema(collection).GetFields() {
 		if field.GetDynamic() {
@@ -316,9 +340,16 @@ func encodeField(field *seguepb.Field) *schemapb.FieldSchema {
 		}
 	}
 	return &schemapb.FieldSchema{
-		FieldID: int64(field.GetId()), Name: field.GetName(), Description: field.GetDescription(),
-		DataType: milvusTypes[field.GetType()], ElementType: milvusTypes[field.GetElementType()], TypeParams: toPairs(parameters),
-		IsPrimaryKey: field.GetPrimaryKey(), AutoID: field.GetAutoId(), IsPartitionKey: field.GetPartitionKey(),
-		Nullable: field.GetNullable(), DefaultValue: encodeDefaultValue(field),
+		FieldID:        int64(field.GetId()),
+		Name:           field.GetName(),
+		Description:    field.GetDescription(),
+		DataType:       milvusTypes[field.GetType()],
+		ElementType:    milvusTypes[field.GetElementType()],
+		TypeParams:     toPairs(parameters),
+		IsPrimaryKey:   field.GetPrimaryKey(),
+		AutoID:         field.GetAutoId(),
+		IsPartitionKey: field.GetPartitionKey(),
+		Nullable:       field.GetNullable(),
+		DefaultValue:   encodeDefaultValue(field),
 	}
 }

@@ -59,7 +59,8 @@ func checkNodeTemplates(
 		extendIntegerLists(template.GetArrayVal())
 	}
 	extendedExpression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), extended)
-	if err != nil || countFractionalBytes(collection, extendedExpression) == countFractionalBytes(collection, expression) {
+	if err != nil ||
+		countFractionalBytes(collection, extendedExpression) == countFractionalBytes(collection, expression) {
 		return err
 	}
 	return newInvalidError("the Node SDK truncates every number of a template list that starts with a whole one, and " +

@@ -40,7 +40,11 @@ func (b *keyBackend) GetRouting() *seguepb.Routing {
 
 func (b *keyBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
 	rows, err := b.Query(ctx, collection, request.ReadOptions)
-	return SearchResult{Rows: rows, Distances: make([]float32, rows.Len()), HitCounts: []uint32{uint32(rows.Len())}}, err
+	return SearchResult{
+		Rows:      rows,
+		Distances: make([]float32, rows.Len()),
+		HitCounts: []uint32{uint32(rows.Len())},
+	}, err
 }
 
 func (b *keyBackend) Query(_ context.Context, collection *Collection, options ReadOptions) (column.Batch, error) {
@@ -71,7 +75,9 @@ func TestUnescapedKeyOfAnExistingRowIsRefused(t *testing.T) {
 	for key, isRefused := range map[string]bool{`reports\new`: true, "reports\new": false, "plain": false} {
 		backend.key = key
 		name := backend.collection.GetName()
-		_, deleteError := NewServer(backend).Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: name, Expr: text})
+		_, deleteError := NewServer(
+			backend,
+		).Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: name, Expr: text})
 		_, queryError := NewServer(backend).Query(t.Context(), &milvuspb.QueryRequest{CollectionName: name, Expr: text})
 		for _, err := range []error{deleteError, queryError} {
 			if isRefused {
@@ -86,7 +92,9 @@ func TestUnescapedKeyOfAnExistingRowIsRefused(t *testing.T) {
 func TestNodeDeleteWithAListThatMayBeTruncatedIsRefused(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
 	request := &milvuspb.DeleteRequest{
-		CollectionName: backend.collection.GetName(), Expr: "id in {list}", ExprTemplateValues: makeIntegerTemplate(5, 19),
+		CollectionName:     backend.collection.GetName(),
+		Expr:               "id in {list}",
+		ExprTemplateValues: makeIntegerTemplate(5, 19),
 	}
 	_, err := server.Delete(newNodeContext(t), request)
 	require.NoError(t, err)
@@ -113,7 +121,9 @@ func TestNodeDeleteWithAListThatMayBeTruncatedIsRefused(t *testing.T) {
 func TestKnownBugNodeQueryWithATruncatedListIsRefused(t *testing.T) {
 	backend := newKeyBackend(t)
 	_, err := NewServer(backend).Query(newNodeContext(t), &milvuspb.QueryRequest{
-		CollectionName: backend.collection.GetName(), Expr: "cost in {list}", ExprTemplateValues: makeIntegerTemplate(5, 19),
+		CollectionName:     backend.collection.GetName(),
+		Expr:               "cost in {list}",
+		ExprTemplateValues: makeIntegerTemplate(5, 19),
 	})
 	var violation error
 	if err == nil {
@@ -185,7 +195,10 @@ func TestProjectionKeepsEveryRequestedDynamicKey(t *testing.T) {
 		require.Equal(t, expected, response.GetResults().GetOutputFields())
 	}
 	collectionSchema := getSchema(backend.collection)
-	output, err := resolveProjection(collectionSchema, []string{"cost ", `$meta["men's (EU)"]`, `$meta['\ud83d\ude00']`})
+	output, err := resolveProjection(
+		collectionSchema,
+		[]string{"cost ", `$meta["men's (EU)"]`, `$meta['\ud83d\ude00']`},
+	)
 	require.NoError(t, err)
 	require.Equal(t, []string{"cost ", "cost", "men's (EU)", "\U0001F600"}, output.listNames())
 }

@@ -52,7 +52,10 @@ func TestSearchResponseEncodesTheMessageOfEncodeResult(t *testing.T) {
 		for number := range int32(len(seguepb.DataType_name)) {
 			if dataType := seguepb.DataType(number); number > 0 && dataType != schema.TypeVector {
 				fields = append(fields, &seguepb.Field{
-					Name: dataType.String(), Type: dataType, ElementType: schema.TypeInt64, Nullable: random.IntN(2) == 0,
+					Name:        dataType.String(),
+					Type:        dataType,
+					ElementType: schema.TypeInt64,
+					Nullable:    random.IntN(2) == 0,
 				})
 			}
 		}
@@ -73,7 +76,10 @@ func TestSearchResponseEncodesTheMessageOfEncodeResult(t *testing.T) {
 				request.OutputFields = append(request.OutputFields, field.Name)
 			}
 		}
-		collection := &Collection{Name: "products", Collection: &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: fields}}}
+		collection := &Collection{
+			Name:       "products",
+			Collection: &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: fields}},
+		}
 		var plan searchPlan
 		require.NoError(t, plan.parseSettings(collection, request))
 

@@ -37,7 +37,11 @@ func (b *inlineMemoryBackend) PeekCollection(name string) *Collection {
 	return collection
 }
 
-func (b *inlineMemoryBackend) Search(ctx context.Context, collection *Collection, request *SearchRequest) (SearchResult, error) {
+func (b *inlineMemoryBackend) Search(
+	ctx context.Context,
+	collection *Collection,
+	request *SearchRequest,
+) (SearchResult, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.memoryBackend.Search(ctx, collection, request)

@@ -25,8 +25,12 @@ func listSegmentIDs(state *seguepb.CollectionState) []int64 {
 // Flush returns when every write acknowledged before the call is in a segment.
 func (s *Server) Flush(ctx context.Context, request *milvuspb.FlushRequest) (*milvuspb.FlushResponse, error) {
 	response := &milvuspb.FlushResponse{
-		Status: newSuccess(), DbName: defaultDatabase, CollFlushTs: map[string]uint64{}, CollSealTimes: map[string]int64{},
-		CollSegIDs: map[string]*schemapb.LongArray{}, FlushCollSegIDs: map[string]*schemapb.LongArray{},
+		Status:          newSuccess(),
+		DbName:          defaultDatabase,
+		CollFlushTs:     map[string]uint64{},
+		CollSealTimes:   map[string]int64{},
+		CollSegIDs:      map[string]*schemapb.LongArray{},
+		FlushCollSegIDs: map[string]*schemapb.LongArray{},
 	}
 	for _, name := range request.GetCollectionNames() {
 		collection, err := s.backend.FindCollection(ctx, name)
@@ -47,12 +51,18 @@ func (s *Server) Flush(ctx context.Context, request *milvuspb.FlushRequest) (*mi
 }
 
 // GetFlushState always reports completion, because Flush is synchronous.
-func (s *Server) GetFlushState(context.Context, *milvuspb.GetFlushStateRequest) (*milvuspb.GetFlushStateResponse, error) {
+func (s *Server) GetFlushState(
+	context.Context,
+	*milvuspb.GetFlushStateRequest,
+) (*milvuspb.GetFlushStateResponse, error) {
 	return &milvuspb.GetFlushStateResponse{Status: newSuccess(), Flushed: true}, nil
 }
 
 // GetPersistentSegmentInfo lists the segments of a collection.
-func (s *Server) GetPersistentSegmentInfo(ctx context.Context, request *milvuspb.GetPersistentSegmentInfoRequest) (*milvuspb.GetPersistentSegmentInfoResponse, error) {
+func (s *Server) GetPersistentSegmentInfo(
+	ctx context.Context,
+	request *milvuspb.GetPersistentSegmentInfoRequest,
+) (*milvuspb.GetPersistentSegmentInfoResponse, error) {
 	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
@@ -64,8 +74,17 @@ func (s *Server) GetPersistentSegmentInfo(ctx context.Context, request *milvuspb
 	response := &milvuspb.GetPersistentSegmentInfoResponse{Status: newSuccess()}
 	for _, segment := range state.GetSegments() {
 		info := &milvuspb.PersistentSegmentInfo{
-			SegmentID: hashName(segment.GetId()), CollectionID: getCollectionID(collection), PartitionID: getCollectionID(collection),
-			NumRows: int64(segment.GetRowCount()), State: commonpb.SegmentState_Flushed, Level: commonpb.SegmentLevel_L1, IsSorted: true,
+			SegmentID: hashName(
+				segment.GetId(),
+			),
+			CollectionID: getCollectionID(collection),
+			PartitionID:  getCollectionID(collection),
+			NumRows: int64(
+				segment.GetRowCount(),
+			),
+			State:    commonpb.SegmentState_Flushed,
+			Level:    commonpb.SegmentLevel_L1,
+			IsSorted: true,
 		}
 		if files := segment.GetFiles(); len(files) > 0 {
 			info.StorageVersion = int64(files[0].GetVersion())
@@ -76,23 +95,38 @@ func (s *Server) GetPersistentSegmentInfo(ctx context.Context, request *milvuspb
 }
 
 // GetQuerySegmentInfo lists the segments of a collection, all of which query nodes hold.
-func (s *Server) GetQuerySegmentInfo(ctx context.Context, request *milvuspb.GetQuerySegmentInfoRequest) (*milvuspb.GetQuerySegmentInfoResponse, error) {
-	stored, err := s.GetPersistentSegmentInfo(ctx, &milvuspb.GetPersistentSegmentInfoRequest{CollectionName: request.GetCollectionName()})
+func (s *Server) GetQuerySegmentInfo(
+	ctx context.Context,
+	request *milvuspb.GetQuerySegmentInfoRequest,
+) (*milvuspb.GetQuerySegmentInfoResponse, error) {
+	stored, err := s.GetPersistentSegmentInfo(
+		ctx,
+		&milvuspb.GetPersistentSegmentInfoRequest{CollectionName: request.GetCollectionName()},
+	)
 	if err != nil {
 		return nil, err
 	}
 	response := &milvuspb.GetQuerySegmentInfoResponse{Status: newSuccess()}
 	for _, info := range stored.Infos {
 		response.Infos = append(response.Infos, &milvuspb.QuerySegmentInfo{
-			SegmentID: info.SegmentID, CollectionID: info.CollectionID, PartitionID: info.PartitionID, NumRows: info.NumRows,
-			State: commonpb.SegmentState_Sealed, Level: info.Level, IsSorted: true, StorageVersion: info.StorageVersion,
+			SegmentID:      info.SegmentID,
+			CollectionID:   info.CollectionID,
+			PartitionID:    info.PartitionID,
+			NumRows:        info.NumRows,
+			State:          commonpb.SegmentState_Sealed,
+			Level:          info.Level,
+			IsSorted:       true,
+			StorageVersion: info.StorageVersion,
 		})
 	}
 	return response, nil
 }
 
 // ManualCompaction requests a merge of each shard. The compaction ID is the collection ID.
-func (s *Server) ManualCompaction(ctx context.Context, request *milvuspb.ManualCompactionRequest) (*milvuspb.ManualCompactionResponse, error) {
+func (s *Server) ManualCompaction(
+	ctx context.Context,
+	request *milvuspb.ManualCompactionRequest,
+) (*milvuspb.ManualCompactionResponse, error) {
 	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
 	if err != nil {
 		return nil, err
@@ -100,11 +134,18 @@ func (s *Server) ManualCompaction(ctx context.Context, request *milvuspb.ManualC
 	if _, err := s.backend.CompactCollection(ctx, collection.GetCollection().GetId()); err != nil {
 		return nil, err
 	}
-	return &milvuspb.ManualCompactionResponse{Status: newSuccess(), CompactionID: getCollectionID(collection), CompactionPlanCount: 1}, nil
+	return &milvuspb.ManualCompactionResponse{
+		Status:              newSuccess(),
+		CompactionID:        getCollectionID(collection),
+		CompactionPlanCount: 1,
+	}, nil
 }
 
 // GetCompactionStateWithPlans reports one plan, whose sources are the current segments.
-func (s *Server) GetCompactionStateWithPlans(ctx context.Context, request *milvuspb.GetCompactionPlansRequest) (*milvuspb.GetCompactionPlansResponse, error) {
+func (s *Server) GetCompactionStateWithPlans(
+	ctx context.Context,
+	request *milvuspb.GetCompactionPlansRequest,
+) (*milvuspb.GetCompactionPlansResponse, error) {
 	state, err := s.backend.GetCollectionState(ctx, uint64(request.GetCompactionID()))
 	if err != nil {
 		return nil, err
@@ -120,8 +161,14 @@ func (s *Server) GetCompactionStateWithPlans(ctx context.Context, request *milvu
 }
 
 // GetCompactionState reports whether the collection still has compactions to run.
-func (s *Server) GetCompactionState(ctx context.Context, request *milvuspb.GetCompactionStateRequest) (*milvuspb.GetCompactionStateResponse, error) {
-	plans, err := s.GetCompactionStateWithPlans(ctx, &milvuspb.GetCompactionPlansRequest{CompactionID: request.GetCompactionID()})
+func (s *Server) GetCompactionState(
+	ctx context.Context,
+	request *milvuspb.GetCompactionStateRequest,
+) (*milvuspb.GetCompactionStateResponse, error) {
+	plans, err := s.GetCompactionStateWithPlans(
+		ctx,
+		&milvuspb.GetCompactionPlansRequest{CompactionID: request.GetCompactionID()},
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,11 @@ func (s *Server) Connect(ctx context.Context, _ *milvuspb.ConnectRequest) (*milv
 	return &milvuspb.ConnectResponse{
 		Status:     newSuccess(),
 		Identifier: identifier,
-		ServerInfo: &commonpb.ServerInfo{BuildTags: protocolVersion, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
+		ServerInfo: &commonpb.ServerInfo{
+			BuildTags:  protocolVersion,
+			GoVersion:  runtime.Version(),
+			DeployMode: "DISTRIBUTED",
+		},
 	}, nil
 }
 
@@ -88,22 +92,39 @@ func (s *Server) CheckHealth(context.Context, *milvuspb.CheckHealthRequest) (*mi
 }
 
 // AllocTimestamp returns the current time. No guarantee depends on it.
-func (s *Server) AllocTimestamp(context.Context, *milvuspb.AllocTimestampRequest) (*milvuspb.AllocTimestampResponse, error) {
+func (s *Server) AllocTimestamp(
+	context.Context,
+	*milvuspb.AllocTimestampRequest,
+) (*milvuspb.AllocTimestampResponse, error) {
 	return &milvuspb.AllocTimestampResponse{Status: newSuccess(), Timestamp: getCurrentTimestamp()}, nil
 }
 
 // ListDatabases returns the only database.
-func (s *Server) ListDatabases(context.Context, *milvuspb.ListDatabasesRequest) (*milvuspb.ListDatabasesResponse, error) {
-	return &milvuspb.ListDatabasesResponse{Status: newSuccess(), DbNames: []string{defaultDatabase}, DbIds: []int64{1}, CreatedTimestamp: []uint64{0}}, nil
+func (s *Server) ListDatabases(
+	context.Context,
+	*milvuspb.ListDatabasesRequest,
+) (*milvuspb.ListDatabasesResponse, error) {
+	return &milvuspb.ListDatabasesResponse{
+		Status:           newSuccess(),
+		DbNames:          []string{defaultDatabase},
+		DbIds:            []int64{1},
+		CreatedTimestamp: []uint64{0},
+	}, nil
 }
 
 // DescribeDatabase describes the only database.
-func (s *Server) DescribeDatabase(context.Context, *milvuspb.DescribeDatabaseRequest) (*milvuspb.DescribeDatabaseResponse, error) {
+func (s *Server) DescribeDatabase(
+	context.Context,
+	*milvuspb.DescribeDatabaseRequest,
+) (*milvuspb.DescribeDatabaseResponse, error) {
 	return &milvuspb.DescribeDatabaseResponse{Status: newSuccess(), DbName: defaultDatabase, DbID: 1}, nil
 }
 
 // HasPartition reports whether the name is that of the only partition.
-func (s *Server) HasPartition(ctx context.Context, request *milvuspb.HasPartitionRequest) (*milvuspb.BoolResponse, error) {
+func (s *Server) HasPartition(
+	ctx context.Context,
+	request *milvuspb.HasPartitionRequest,
+) (*milvuspb.BoolResponse, error) {
 	if _, err := s.backend.FindCollection(ctx, request.GetCollectionName()); err != nil {
 		return nil, err
 	}
@@ -111,7 +132,10 @@ func (s *Server) HasPartition(ctx context.Context, request *milvuspb.HasPartitio
 }
 
 // ShowPartitions returns the only partition.
-func (s *Server) ShowPartitions(ctx context.Context, request *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
+func (s *Server) ShowPartitions(
+	ctx context.Context,
+	request *milvuspb.ShowPartitionsRequest,
+) (*milvuspb.ShowPartitionsResponse, error) {
 	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
 	if err != nil {
 		return nil, err

@@ -154,7 +154,10 @@ func TestOnlyDocumentedNamesAreAcceptedWithoutEffect(t *testing.T) {
 }
 
 func setProperties(t *testing.T, server *Server, keysAndValues ...string) error {
-	request := &milvuspb.AlterCollectionRequest{CollectionName: testCollectionName, Properties: makePairs(keysAndValues...)}
+	request := &milvuspb.AlterCollectionRequest{
+		CollectionName: testCollectionName,
+		Properties:     makePairs(keysAndValues...),
+	}
 	_, err := server.AlterCollection(t.Context(), request)
 	return err
 }
@@ -224,18 +227,26 @@ func TestLoadStateGuardsIndexesAndDeletes(t *testing.T) {
 	for _, field := range []string{"details", "color"} {
 		for _, key := range []string{"a", "b"} {
 			_, err = server.CreateIndex(t.Context(), &milvuspb.CreateIndexRequest{
-				CollectionName: testCollectionName, FieldName: field, ExtraParams: makePairs("json_path", field+"['"+key+"']"),
+				CollectionName: testCollectionName,
+				FieldName:      field,
+				ExtraParams:    makePairs("json_path", field+"['"+key+"']"),
 			})
 			require.NoError(t, err)
 		}
 	}
 	dropIndex := func(name string) error {
-		_, err := server.DropIndex(t.Context(), &milvuspb.DropIndexRequest{CollectionName: testCollectionName, IndexName: name})
+		_, err := server.DropIndex(
+			t.Context(),
+			&milvuspb.DropIndexRequest{CollectionName: testCollectionName, IndexName: name},
+		)
 		return err
 	}
 	require.NoError(t, dropIndex("color/a"))
 	require.ErrorContains(t, dropIndex("vector"), "loaded collection")
-	_, err = server.ReleaseCollection(t.Context(), &milvuspb.ReleaseCollectionRequest{CollectionName: testCollectionName})
+	_, err = server.ReleaseCollection(
+		t.Context(),
+		&milvuspb.ReleaseCollectionRequest{CollectionName: testCollectionName},
+	)
 	require.NoError(t, err)
 	require.NoError(t, dropIndex("vector"))
 	_, indexes, err := server.findIndexes(t.Context(), testCollectionName, "", "")

@@ -55,7 +55,10 @@ func (s *Server) queryRows(
 	next.Offset = 0
 	continueAfter := func(part column.Batch) {
 		lastKey := part.Keys().Bytes(part.Len() - 1)
-		next.Filter = filter.And(options.Filter, filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey))
+		next.Filter = filter.And(
+			options.Filter,
+			filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey),
+		)
 	}
 	rows = output.newBatch(collection)
 	if options.Offset > 0 {

@@ -33,7 +33,12 @@ type limitedBackend struct {
 
 func newLimitedServer(t *testing.T, rowCount, keyBytes, maxAnswerBytes int) (*Server, *limitedBackend) {
 	_, created := newTestServer(t, &schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
-		{Name: "id", DataType: schemapb.DataType_VarChar, IsPrimaryKey: true, TypeParams: makePairs("max_length", "65535")},
+		{
+			Name:         "id",
+			DataType:     schemapb.DataType_VarChar,
+			IsPrimaryKey: true,
+			TypeParams:   makePairs("max_length", "65535"),
+		},
 		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: makePairs("dim", "2")},
 	}})
 	b := &limitedBackend{memoryBackend: created, maxAnswerBytes: maxAnswerBytes, isDeleted: map[uint32]bool{}}

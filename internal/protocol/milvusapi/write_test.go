@@ -31,11 +31,22 @@ func TestWrittenRowsReadBackWithNullsAndDefaults(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int64{1, 2}, inserted.GetIDs().GetIntId().GetData(), inserted.GetStatus().GetReason())
 
-	result, err := client.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"*"}})
+	result, err := client.Query(
+		t.Context(),
+		&milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"*"}},
+	)
 	require.NoError(t, err)
 	getScalars := func(name string) *schemapb.ScalarField { return findFieldData(result.FieldsData, name).GetScalars() }
-	assert.Equal(t, []string{"vector", "id", "stock", "price", "label", "details", "sizes", "active", "$meta"}, result.OutputFields)
-	assert.Equal(t, []float32{1, 2, 3, 4}, findFieldData(result.FieldsData, "vector").GetVectors().GetFloatVector().GetData())
+	assert.Equal(
+		t,
+		[]string{"vector", "id", "stock", "price", "label", "details", "sizes", "active", "$meta"},
+		result.OutputFields,
+	)
+	assert.Equal(
+		t,
+		[]float32{1, 2, 3, 4},
+		findFieldData(result.FieldsData, "vector").GetVectors().GetFloatVector().GetData(),
+	)
 	assert.Equal(t, []int32{0, -5}, getScalars("stock").GetIntData().GetData())
 	assert.Equal(t, []bool{false, true}, findFieldData(result.FieldsData, "stock").ValidData)
 	assert.Equal(t, []float32{0.1, 2}, getScalars("price").GetFloatData().GetData())
@@ -45,10 +56,17 @@ func TestWrittenRowsReadBackWithNullsAndDefaults(t *testing.T) {
 	assert.Empty(t, getScalars("sizes").GetArrayData().GetData()[1].GetFloatData().GetData())
 	assert.Equal(t, []bool{true, false}, getScalars("active").GetBoolData().GetData())
 
-	result, err = client.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"weight"}})
+	result, err = client.Query(
+		t.Context(),
+		&milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"weight"}},
+	)
 	require.NoError(t, err)
 	assert.ElementsMatch(t, []string{"id", "weight"}, result.OutputFields)
-	assert.Equal(t, [][]byte{[]byte(`{"weight":9007199254740993}`), []byte(`{}`)}, getScalars("$meta").GetJsonData().GetData())
+	assert.Equal(
+		t,
+		[][]byte{[]byte(`{"weight":9007199254740993}`), []byte(`{}`)},
+		getScalars("$meta").GetJsonData().GetData(),
+	)
 }
 
 func TestInvalidRowNamesItsFieldAndNothingIsWritten(t *testing.T) {
@@ -96,7 +114,10 @@ func TestAutomaticKeysAreAssignedOnInsertAndKeptOnUpsert(t *testing.T) {
 	request := makeInsert()
 	_, err := server.Insert(t.Context(), request)
 	assert.ErrorContains(t, err, "allow_insert_auto_id")
-	upserted, err := server.Upsert(t.Context(), &milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: request.FieldsData})
+	upserted, err := server.Upsert(
+		t.Context(),
+		&milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: request.FieldsData},
+	)
 	require.NoError(t, err)
 	assert.Equal(t, []int64{1, 2}, upserted.GetIDs().GetIntId().GetData())
 
@@ -104,7 +125,10 @@ func TestAutomaticKeysAreAssignedOnInsertAndKeptOnUpsert(t *testing.T) {
 	inserted, err := server.Insert(t.Context(), request)
 	require.NoError(t, err)
 	assert.Equal(t, []int64{500, 501}, inserted.GetIDs().GetIntId().GetData())
-	_, err = server.Upsert(t.Context(), &milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: request.FieldsData})
+	_, err = server.Upsert(
+		t.Context(),
+		&milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 2, FieldsData: request.FieldsData},
+	)
 	assert.ErrorContains(t, err, "needs the primary key")
 }
 
@@ -120,10 +144,13 @@ func TestWriteForAnotherCollectionIsASchemaMismatch(t *testing.T) {
 func TestDeleteByKeysNeedsNoRead(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
 	result, err := server.Delete(t.Context(), &milvuspb.DeleteRequest{
-		CollectionName: testCollectionName, Expr: "id in {keys}",
-		ExprTemplateValues: map[string]*schemapb.TemplateValue{"keys": {Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: &schemapb.TemplateArrayValue{
-			Data: &schemapb.TemplateArrayValue_LongData{LongData: &schemapb.LongArray{Data: []int64{9, 4, 9}}},
-		}}}},
+		CollectionName: testCollectionName,
+		Expr:           "id in {keys}",
+		ExprTemplateValues: map[string]*schemapb.TemplateValue{
+			"keys": {Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: &schemapb.TemplateArrayValue{
+				Data: &schemapb.TemplateArrayValue_LongData{LongData: &schemapb.LongArray{Data: []int64{9, 4, 9}}},
+			}}},
+		},
 	})
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, result.DeleteCnt)
@@ -166,7 +193,10 @@ func FuzzInsert(f *testing.F) {
 		for _, values := range backend.mutations[0].Rows {
 			require.NoError(t, values.Validate(int(request.NumRows)))
 		}
-		_, err := server.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"*"}})
+		_, err := server.Query(
+			t.Context(),
+			&milvuspb.QueryRequest{CollectionName: testCollectionName, Expr: "id > 0", OutputFields: []string{"*"}},
+		)
 		require.NoError(t, err)
 	})
 }
@@ -212,8 +242,14 @@ func TestDeleteByFilterReadsOnlyTheKeysOfItsPageAfterAConflict(t *testing.T) {
 
 func TestPartialDeleteDoesNotClaimThatNoRowWasWritten(t *testing.T) {
 	server, backend := newTestServer(t, makeSchema())
-	backend.mutations = []record.Mutation{{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}}}
+	backend.mutations = []record.Mutation{
+		{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}},
+	}
 	backend.writeErrors = []error{nil, NewError(ErrUnavailable, "no row was written: backpressure")}
 	_, err := server.Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "price > 1"})
-	require.EqualError(t, err, "outcome unknown: the delete failed after 100000 rows, in its next page: unavailable: backpressure")
+	require.EqualError(
+		t,
+		err,
+		"outcome unknown: the delete failed after 100000 rows, in its next page: unavailable: backpressure",
+	)
 }

@@ -21,12 +21,18 @@ func (c *call) listCollections(ctx context.Context, _ *struct{}) (memberWriter, 
 }
 
 func (c *call) hasCollection(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.HasCollection(ctx, &milvuspb.HasCollectionRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.HasCollection(
+		ctx,
+		&milvuspb.HasCollectionRequest{CollectionName: parameters.CollectionName},
+	)
 	return returnData(object{"has": response.GetValue()}, err)
 }
 
 func (c *call) describeCollection(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.DescribeCollection(
+		ctx,
+		&milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -44,17 +50,35 @@ func (c *call) describeCollection(ctx context.Context, parameters *collectionPar
 		fields, hasAutoID = append(fields, describeField(field)), hasAutoID || field.AutoID
 	}
 	return returnData(object{
-		"collectionName": response.CollectionName, "collectionID": response.CollectionID, "description": response.Schema.Description,
-		"autoId": hasAutoID, "fields": fields, "functions": []object{}, "indexes": indexes, "aliases": append([]string{}, response.Aliases...),
-		"load": state.State.String(), "shardsNum": response.ShardsNum, "partitionsNum": response.NumPartitions,
-		"consistencyLevel": response.ConsistencyLevel.String(), "enableDynamicField": response.Schema.EnableDynamicField, "properties": response.Properties,
+		"collectionName":     response.CollectionName,
+		"collectionID":       response.CollectionID,
+		"description":        response.Schema.Description,
+		"autoId":             hasAutoID,
+		"fields":             fields,
+		"functions":          []object{},
+		"indexes":            indexes,
+		"aliases":            append([]string{}, response.Aliases...),
+		"load":               state.State.String(),
+		"shardsNum":          response.ShardsNum,
+		"partitionsNum":      response.NumPartitions,
+		"consistencyLevel":   response.ConsistencyLevel.String(),
+		"enableDynamicField": response.Schema.EnableDynamicField,
+		"properties":         response.Properties,
 	}, nil)
 }
 
 func describeField(field *schemapb.FieldSchema) object {
 	description := object{
-		"name": field.Name, "id": field.FieldID, "type": field.DataType.String(), "description": field.Description, "params": field.TypeParams,
-		"primaryKey": field.IsPrimaryKey, "partitionKey": field.IsPartitionKey, "clusteringKey": false, "autoId": field.AutoID, "nullable": field.Nullable,
+		"name":          field.Name,
+		"id":            field.FieldID,
+		"type":          field.DataType.String(),
+		"description":   field.Description,
+		"params":        field.TypeParams,
+		"primaryKey":    field.IsPrimaryKey,
+		"partitionKey":  field.IsPartitionKey,
+		"clusteringKey": false,
+		"autoId":        field.AutoID,
+		"nullable":      field.Nullable,
 	}
 	if field.DataType == schemapb.DataType_Array {
 		description["elementType"] = field.ElementType.String()
@@ -72,7 +96,9 @@ func (c *call) dropCollection(ctx context.Context, parameters *collectionParamet
 	if parameters.CollectionName == "" {
 		return nil, newInvalidError("collectionName is required")
 	}
-	return returnEmpty(c.server.DropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: parameters.CollectionName}))
+	return returnEmpty(
+		c.server.DropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: parameters.CollectionName}),
+	)
 }
 
 type renameParameters struct{ CollectionName, NewCollectionName, NewDBName string }
@@ -106,11 +132,15 @@ func (c *call) dropProperties(ctx context.Context, parameters *propertyKeyParame
 }
 
 func (c *call) loadCollection(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	return returnEmpty(c.server.LoadCollection(ctx, &milvuspb.LoadCollectionRequest{CollectionName: parameters.CollectionName}))
+	return returnEmpty(
+		c.server.LoadCollection(ctx, &milvuspb.LoadCollectionRequest{CollectionName: parameters.CollectionName}),
+	)
 }
 
 func (c *call) releaseCollection(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	return returnEmpty(c.server.ReleaseCollection(ctx, &milvuspb.ReleaseCollectionRequest{CollectionName: parameters.CollectionName}))
+	return returnEmpty(
+		c.server.ReleaseCollection(ctx, &milvuspb.ReleaseCollectionRequest{CollectionName: parameters.CollectionName}),
+	)
 }
 
 type loadStateParameters struct {
@@ -119,16 +149,28 @@ type loadStateParameters struct {
 }
 
 func (c *call) getLoadState(ctx context.Context, parameters *loadStateParameters) (memberWriter, error) {
-	response, err := c.server.GetLoadState(ctx, &milvuspb.GetLoadStateRequest{CollectionName: parameters.CollectionName, PartitionNames: parameters.PartitionNames})
+	response, err := c.server.GetLoadState(
+		ctx,
+		&milvuspb.GetLoadStateRequest{
+			CollectionName: parameters.CollectionName,
+			PartitionNames: parameters.PartitionNames,
+		},
+	)
 	if err != nil || response.State == commonpb.LoadState_LoadStateNotLoad {
 		return returnData(object{"loadState": response.GetState().String()}, err)
 	}
-	progress, err := c.server.GetLoadingProgress(ctx, &milvuspb.GetLoadingProgressRequest{CollectionName: parameters.CollectionName})
+	progress, err := c.server.GetLoadingProgress(
+		ctx,
+		&milvuspb.GetLoadingProgressRequest{CollectionName: parameters.CollectionName},
+	)
 	return returnData(object{"loadState": response.State.String(), "loadProgress": progress.GetProgress()}, err)
 }
 
 func (c *call) getStatistics(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.GetCollectionStatistics(ctx, &milvuspb.GetCollectionStatisticsRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.GetCollectionStatistics(
+		ctx,
+		&milvuspb.GetCollectionStatisticsRequest{CollectionName: parameters.CollectionName},
+	)
 	return returnData(object{"rowCount": json.Number(findValue(response.GetStats(), "row_count"))}, err)
 }
 
@@ -142,7 +184,9 @@ func findValue(pairs []*commonpb.KeyValuePair, key string) string {
 }
 
 func (c *call) flushCollection(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	return returnEmpty(c.server.Flush(ctx, &milvuspb.FlushRequest{CollectionNames: []string{parameters.CollectionName}}))
+	return returnEmpty(
+		c.server.Flush(ctx, &milvuspb.FlushRequest{CollectionNames: []string{parameters.CollectionName}}),
+	)
 }
 
 type compactParameters struct {
@@ -151,7 +195,10 @@ type compactParameters struct {
 }
 
 func (c *call) compactCollection(ctx context.Context, parameters *compactParameters) (memberWriter, error) {
-	response, err := c.server.ManualCompaction(ctx, &milvuspb.ManualCompactionRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.ManualCompaction(
+		ctx,
+		&milvuspb.ManualCompactionRequest{CollectionName: parameters.CollectionName},
+	)
 	return returnData(object{"compactionID": response.GetCompactionID()}, err)
 }
 
@@ -170,13 +217,22 @@ func (c *call) getCompactionState(ctx context.Context, parameters *compactionSta
 type indexParameters struct{ CollectionName, IndexName string }
 
 func (c *call) describeIndexes(ctx context.Context, parameters *indexParameters) ([]object, error) {
-	response, err := c.server.DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: parameters.CollectionName, IndexName: parameters.IndexName})
+	response, err := c.server.DescribeIndex(
+		ctx,
+		&milvuspb.DescribeIndexRequest{CollectionName: parameters.CollectionName, IndexName: parameters.IndexName},
+	)
 	indexes := []object{}
 	for _, index := range response.GetIndexDescriptions() {
 		indexes = append(indexes, object{
-			"indexName": index.IndexName, "fieldName": index.FieldName, "indexState": index.State.String(), "failReason": "",
-			"indexType": findValue(index.Params, "index_type"), "metricType": findValue(index.Params, "metric_type"),
-			"totalRows": index.TotalRows, "indexedRows": index.IndexedRows, "pendingRows": index.PendingIndexRows,
+			"indexName":   index.IndexName,
+			"fieldName":   index.FieldName,
+			"indexState":  index.State.String(),
+			"failReason":  "",
+			"indexType":   findValue(index.Params, "index_type"),
+			"metricType":  findValue(index.Params, "metric_type"),
+			"totalRows":   index.TotalRows,
+			"indexedRows": index.IndexedRows,
+			"pendingRows": index.PendingIndexRows,
 		})
 	}
 	return indexes, err
@@ -187,7 +243,10 @@ func (c *call) describeIndex(ctx context.Context, parameters *indexParameters) (
 }
 
 func (c *call) listIndexes(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.DescribeIndex(
+		ctx,
+		&milvuspb.DescribeIndexRequest{CollectionName: parameters.CollectionName},
+	)
 	if errors.Is(err, milvusapi.ErrIndexNotFound) {
 		err = nil
 	}
@@ -202,17 +261,32 @@ func (c *call) dropIndex(ctx context.Context, parameters *indexParameters) (memb
 	if parameters.IndexName == "" {
 		return nil, newInvalidError("indexName is required")
 	}
-	return returnEmpty(c.server.DropIndex(ctx, &milvuspb.DropIndexRequest{CollectionName: parameters.CollectionName, IndexName: parameters.IndexName}))
+	return returnEmpty(
+		c.server.DropIndex(
+			ctx,
+			&milvuspb.DropIndexRequest{CollectionName: parameters.CollectionName, IndexName: parameters.IndexName},
+		),
+	)
 }
 
 type aliasParameters struct{ CollectionName, AliasName string }
 
 func (c *call) createAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
-	return returnEmpty(c.server.CreateAlias(ctx, &milvuspb.CreateAliasRequest{CollectionName: parameters.CollectionName, Alias: parameters.AliasName}))
+	return returnEmpty(
+		c.server.CreateAlias(
+			ctx,
+			&milvuspb.CreateAliasRequest{CollectionName: parameters.CollectionName, Alias: parameters.AliasName},
+		),
+	)
 }
 
 func (c *call) alterAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
-	return returnEmpty(c.server.AlterAlias(ctx, &milvuspb.AlterAliasRequest{CollectionName: parameters.CollectionName, Alias: parameters.AliasName}))
+	return returnEmpty(
+		c.server.AlterAlias(
+			ctx,
+			&milvuspb.AlterAliasRequest{CollectionName: parameters.CollectionName, Alias: parameters.AliasName},
+		),
+	)
 }
 
 func (c *call) dropAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
@@ -231,7 +305,14 @@ func (c *call) dropAlias(ctx context.Context, parameters *aliasParameters) (memb
 
 func (c *call) describeAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
 	response, err := c.server.DescribeAlias(ctx, &milvuspb.DescribeAliasRequest{Alias: parameters.AliasName})
-	return returnData(object{"dbName": response.GetDbName(), "collectionName": response.GetCollection(), "aliasName": response.GetAlias()}, err)
+	return returnData(
+		object{
+			"dbName":         response.GetDbName(),
+			"collectionName": response.GetCollection(),
+			"aliasName":      response.GetAlias(),
+		},
+		err,
+	)
 }
 
 func (c *call) listAliases(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
@@ -240,12 +321,24 @@ func (c *call) listAliases(ctx context.Context, parameters *collectionParameters
 }
 
 func (c *call) listPartitions(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.ShowPartitions(ctx, &milvuspb.ShowPartitionsRequest{CollectionName: parameters.CollectionName})
+	response, err := c.server.ShowPartitions(
+		ctx,
+		&milvuspb.ShowPartitionsRequest{CollectionName: parameters.CollectionName},
+	)
 	return returnNames(response.GetPartitionNames(), err)
 }
 
-func (c *call) hasPartition(ctx context.Context, parameters *struct{ CollectionName, PartitionName string }) (memberWriter, error) {
-	response, err := c.server.HasPartition(ctx, &milvuspb.HasPartitionRequest{CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName})
+func (c *call) hasPartition(
+	ctx context.Context,
+	parameters *struct{ CollectionName, PartitionName string },
+) (memberWriter, error) {
+	response, err := c.server.HasPartition(
+		ctx,
+		&milvuspb.HasPartitionRequest{
+			CollectionName: parameters.CollectionName,
+			PartitionName:  parameters.PartitionName,
+		},
+	)
 	return returnData(object{"has": response.GetValue()}, err)
 }
 

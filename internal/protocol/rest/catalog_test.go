@@ -114,7 +114,11 @@ func TestCreationAppliesOrRefusesEachMember(t *testing.T) {
 		`"schema":{"enableDynamicField":false}`:                                    `"code":0`,
 	} {
 		f := newChangingFixture(&changingBackend{})
-		require.Contains(t, f.sendText("collections/create", `{"collectionName":"c","dimension":2,`+member+"}"), expected)
+		require.Contains(
+			t,
+			f.sendText("collections/create", `{"collectionName":"c","dimension":2,`+member+"}"),
+			expected,
+		)
 		require.Nil(t, schema.FindDynamicField(f.collection.GetCollection().GetSchema()), member)
 	}
 }

@@ -52,7 +52,11 @@ type createParameters struct {
 
 // applyQuickSetup defines a key, a vector, the dynamic field and an index.
 func (p *createParameters) applyQuickSetup() {
-	key := fieldDefinition{FieldName: cmp.Or(p.PrimaryFieldName, "id"), DataType: cmp.Or(p.IDType, "Int64"), IsPrimary: true}
+	key := fieldDefinition{
+		FieldName: cmp.Or(p.PrimaryFieldName, "id"),
+		DataType:  cmp.Or(p.IDType, "Int64"),
+		IsPrimary: true,
+	}
 	if key.DataType == "Varchar" || key.DataType == "VarChar" {
 		key.DataType, key.ElementTypeParams = "VarChar", jsonValues{"max_length": p.Params["max_length"]}
 	}
@@ -109,8 +113,14 @@ func decodeDataType(name string) (schemapb.DataType, error) {
 
 func (d *fieldDefinition) convertToSchema(hasAutoID bool) (field *schemapb.FieldSchema, err error) {
 	field = &schemapb.FieldSchema{
-		Name: d.FieldName, Description: d.Description, IsPrimaryKey: d.IsPrimary, AutoID: d.IsPrimary && hasAutoID,
-		IsPartitionKey: d.IsPartitionKey, IsClusteringKey: d.IsClusteringKey, Nullable: d.Nullable, TypeParams: d.ElementTypeParams.listPairs(),
+		Name:            d.FieldName,
+		Description:     d.Description,
+		IsPrimaryKey:    d.IsPrimary,
+		AutoID:          d.IsPrimary && hasAutoID,
+		IsPartitionKey:  d.IsPartitionKey,
+		IsClusteringKey: d.IsClusteringKey,
+		Nullable:        d.Nullable,
+		TypeParams:      d.ElementTypeParams.listPairs(),
 	}
 	if field.DataType, err = decodeDataType(d.DataType); err != nil {
 		return nil, err
@@ -187,7 +197,10 @@ func (c *call) createCollection(ctx context.Context, parameters *createParameter
 	if _, err := c.server.CreateCollection(ctx, request); err != nil || len(parameters.IndexParams) == 0 {
 		return returnEmpty(nil, err)
 	}
-	if _, err := c.createIndexes(ctx, &createIndexParameters{parameters.CollectionName, parameters.IndexParams}); err != nil {
+	if _, err := c.createIndexes(
+		ctx,
+		&createIndexParameters{parameters.CollectionName, parameters.IndexParams},
+	); err != nil {
 		return nil, newPartialError("the collection was created, but not its index", err)
 	}
 	if _, err := c.loadCollection(ctx, &collectionParameters{parameters.CollectionName}); err != nil {
@@ -223,7 +236,12 @@ func (c *call) createIndexes(ctx context.Context, parameters *createIndexParamet
 				pairs = append(pairs, pair)
 			}
 		}
-		request := &milvuspb.CreateIndexRequest{CollectionName: parameters.CollectionName, FieldName: index.FieldName, IndexName: index.IndexName, ExtraParams: pairs}
+		request := &milvuspb.CreateIndexRequest{
+			CollectionName: parameters.CollectionName,
+			FieldName:      index.FieldName,
+			IndexName:      index.IndexName,
+			ExtraParams:    pairs,
+		}
 		_, err := c.server.CreateIndex(ctx, request)
 		if err != nil && createdCount > 0 {
 			err = newPartialError(fmt.Sprintf("only the first %d of indexParams were created", createdCount), err)

@@ -38,8 +38,16 @@ type columnBuilder struct {
 }
 
 // decodeRows decodes an array of row objects, or a single one.
-func decodeRows(schema *schemapb.CollectionSchema, text []byte, reservation *milvusapi.Reservation) ([]*schemapb.FieldData, int, error) {
-	decoder := &rowDecoder{scanner: scanner{text: text}, reservation: reservation, columnsByName: map[string]*columnBuilder{}}
+func decodeRows(
+	schema *schemapb.CollectionSchema,
+	text []byte,
+	reservation *milvusapi.Reservation,
+) ([]*schemapb.FieldData, int, error) {
+	decoder := &rowDecoder{
+		scanner:       scanner{text: text},
+		reservation:   reservation,
+		columnsByName: map[string]*columnBuilder{},
+	}
 	for _, field := range schema.GetFields() {
 		builder := &columnBuilder{field: field, scalars: newScalars(field.GetDataType())}
 		for _, parameter := range field.GetTypeParams() {
@@ -137,7 +145,10 @@ func (d *rowDecoder) readField(builder *columnBuilder) (err error) {
 	if builder.dimension > 0 {
 		builder.validFlags = append(builder.validFlags, true)
 		builder.vectors, err = d.readVector(builder.vectors)
-		if dimension := len(builder.vectors) - d.rowCount*builder.dimension; err == nil && dimension != builder.dimension {
+		if dimension := len(
+			builder.vectors,
+		) - d.rowCount*builder.dimension; err == nil &&
+			dimension != builder.dimension {
 			return newInvalidError("the dimension is %d, expected %d", dimension, builder.dimension)
 		}
 		return err
@@ -167,17 +178,27 @@ func (d *rowDecoder) buildColumns() []*schemapb.FieldData {
 		if !slices.Contains(builder.validFlags, true) {
 			continue
 		}
-		data := &schemapb.FieldData{FieldName: builder.field.GetName(), ValidData: builder.validFlags, Field: &schemapb.FieldData_Scalars{Scalars: builder.scalars}}
+		data := &schemapb.FieldData{
+			FieldName: builder.field.GetName(),
+			ValidData: builder.validFlags,
+			Field:     &schemapb.FieldData_Scalars{Scalars: builder.scalars},
+		}
 		if builder.dimension > 0 {
 			data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
-				Dim: int64(builder.dimension), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: builder.vectors}},
+				Dim: int64(
+					builder.dimension,
+				),
+				Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: builder.vectors}},
 			}}
 		}
 		columns = append(columns, data)
 	}
 	if d.dynamicRows != nil {
 		scalars := &schemapb.ScalarField{Data: &schemapb.ScalarField_JsonData{JsonData: d.dynamicRows}}
-		columns = append(columns, &schemapb.FieldData{IsDynamic: true, Field: &schemapb.FieldData_Scalars{Scalars: scalars}})
+		columns = append(
+			columns,
+			&schemapb.FieldData{IsDynamic: true, Field: &schemapb.FieldData_Scalars{Scalars: scalars}},
+		)
 	}
 	return columns
 }

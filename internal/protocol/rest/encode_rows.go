@@ -122,8 +122,20 @@ func (e *encoder) writeScalar(scalars *schemapb.ScalarField, index int) {
 
 // countScalars adds the lengths of all types, of which at most one is present.
 func countScalars(scalars *schemapb.ScalarField) int {
-	return len(scalars.GetBoolData().GetData()) + len(scalars.GetIntData().GetData()) + len(scalars.GetLongData().GetData()) +
-		len(scalars.GetFloatData().GetData()) + len(scalars.GetDoubleData().GetData()) + len(scalars.GetStringData().GetData())
+	return len(
+		scalars.GetBoolData().GetData(),
+	) + len(
+		scalars.GetIntData().GetData(),
+	) + len(
+		scalars.GetLongData().GetData(),
+	) +
+		len(
+			scalars.GetFloatData().GetData(),
+		) + len(
+		scalars.GetDoubleData().GetData(),
+	) + len(
+		scalars.GetStringData().GetData(),
+	)
 }
 
 // writeFields writes one row of columns, but for the field skippedName, as members of an open object.
@@ -178,8 +190,10 @@ func checkScoreKey(results *schemapb.SearchResultData) error {
 			data.IsDynamic && slices.ContainsFunc(data.GetScalars().GetJsonData().GetData(), hasScoreKey)
 	}
 	if results.PrimaryFieldName == scoreKey || slices.ContainsFunc(results.FieldsData, isHidden) {
-		return newInvalidError("the score of a REST hit would hide the field %q; omit it from outputFields, or use gRPC",
-			scoreKey)
+		return newInvalidError(
+			"the score of a REST hit would hide the field %q; omit it from outputFields, or use gRPC",
+			scoreKey,
+		)
 	}
 	return nil
 }

@@ -91,7 +91,10 @@ func (l consistencyLevel) decodeLevel() (commonpb.ConsistencyLevel, error) {
 	}
 	level, isKnown := commonpb.ConsistencyLevel_value[string(l)]
 	if !isKnown {
-		return 0, newInvalidError("consistencyLevel is %.64q, expected Strong, Session, Bounded or Eventually", string(l))
+		return 0, newInvalidError(
+			"consistencyLevel is %.64q, expected Strong, Session, Bounded or Eventually",
+			string(l),
+		)
 	}
 	return commonpb.ConsistencyLevel(level), nil
 }
@@ -133,9 +136,12 @@ func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (me
 		return nil, err
 	}
 	request := &milvuspb.SearchRequest{
-		CollectionName: parameters.CollectionName, PartitionNames: parameters.PartitionNames, OutputFields: parameters.OutputFields,
-		Dsl: parameters.Filter, UseDefaultConsistency: parameters.ConsistencyLevel == "",
-		SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
+		CollectionName:        parameters.CollectionName,
+		PartitionNames:        parameters.PartitionNames,
+		OutputFields:          parameters.OutputFields,
+		Dsl:                   parameters.Filter,
+		UseDefaultConsistency: parameters.ConsistencyLevel == "",
+		SearchInput:           &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
 	}
 	if request.ConsistencyLevel, err = parameters.ConsistencyLevel.decodeLevel(); err != nil {
 		return nil, err
@@ -147,7 +153,12 @@ func (c *call) searchRows(ctx context.Context, parameters *searchParameters) (me
 		return pair.Key == "metricType" || pair.Key == "roundDecimal" || pair.Key == "ignoreGrowing"
 	})
 	request.SearchParams = slices.Concat([]*commonpb.KeyValuePair{
-		newPair("topk", parameters.formatLimit()), newPair("offset", strconv.Itoa(parameters.Offset)), newPair("anns_field", parameters.AnnsField),
+		newPair(
+			"topk",
+			parameters.formatLimit(),
+		),
+		newPair("offset", strconv.Itoa(parameters.Offset)),
+		newPair("anns_field", parameters.AnnsField),
 		newPair("metric_type", formatValue(parameters.SearchParams["metricType"])),
 		newPair("round_decimal", formatValue(parameters.SearchParams["roundDecimal"])),
 		newPair("ignore_growing", formatValue(parameters.SearchParams["ignoreGrowing"])),
@@ -197,14 +208,19 @@ func (c *call) queryRows(ctx context.Context, parameters *queryParameters) (memb
 	request := &milvuspb.QueryRequest{Expr: parameters.Filter, ExprTemplateValues: templates}
 	request.QueryParams = append(request.QueryParams, newPair("offset", strconv.Itoa(parameters.Offset)))
 	// As in Milvus, a count ignores the limit, and a limit of 0 is none.
-	isCount := len(parameters.OutputFields) == 1 && strings.EqualFold(strings.TrimSpace(parameters.OutputFields[0]), "count(*)")
+	isCount := len(parameters.OutputFields) == 1 &&
+		strings.EqualFold(strings.TrimSpace(parameters.OutputFields[0]), "count(*)")
 	if limit := parameters.formatLimit(); !isCount && limit != "0" {
 		request.QueryParams = append(request.QueryParams, newPair("limit", limit))
 	}
 	return c.executeQuery(ctx, &parameters.readParameters, request)
 }
 
-func (c *call) executeQuery(ctx context.Context, parameters *readParameters, request *milvuspb.QueryRequest) (_ memberWriter, err error) {
+func (c *call) executeQuery(
+	ctx context.Context,
+	parameters *readParameters,
+	request *milvuspb.QueryRequest,
+) (_ memberWriter, err error) {
 	request.CollectionName, request.PartitionNames, request.OutputFields = parameters.CollectionName, parameters.PartitionNames, parameters.OutputFields
 	if len(request.OutputFields) == 0 {
 		request.OutputFields = []string{"*"}
@@ -229,12 +245,23 @@ func (c *call) getRows(ctx context.Context, parameters *getParameters) (memberWr
 		return nil, err
 	}
 	parameters.PartitionNames = append(parameters.PartitionNames, parameters.PartitionName)
-	return c.executeQuery(ctx, &parameters.readParameters, &milvuspb.QueryRequest{Expr: filter, ExprTemplateValues: templates})
+	return c.executeQuery(
+		ctx,
+		&parameters.readParameters,
+		&milvuspb.QueryRequest{Expr: filter, ExprTemplateValues: templates},
+	)
 }
 
 // buildKeyFilter converts one key, or an array of keys, to a filter and its template.
-func (c *call) buildKeyFilter(ctx context.Context, collectionName string, text []byte) (string, map[string]*schemapb.TemplateValue, error) {
-	description, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: collectionName})
+func (c *call) buildKeyFilter(
+	ctx context.Context,
+	collectionName string,
+	text []byte,
+) (string, map[string]*schemapb.TemplateValue, error) {
+	description, err := c.server.DescribeCollection(
+		ctx,
+		&milvuspb.DescribeCollectionRequest{CollectionName: collectionName},
+	)
 	if err != nil {
 		return "", nil, err
 	}
@@ -249,11 +276,15 @@ func (c *call) buildKeyFilter(ctx context.Context, collectionName string, text [
 	if err != nil {
 		return "", nil, fmt.Errorf("id: %w", err)
 	}
-	array := &schemapb.TemplateArrayValue{Data: &schemapb.TemplateArrayValue_StringData{StringData: keys.GetStringData()}}
+	array := &schemapb.TemplateArrayValue{
+		Data: &schemapb.TemplateArrayValue_StringData{StringData: keys.GetStringData()},
+	}
 	if integers := keys.GetLongData(); integers != nil {
 		array.Data = &schemapb.TemplateArrayValue_LongData{LongData: integers}
 	}
-	return keyField.GetName() + " in {keys}", map[string]*schemapb.TemplateValue{"keys": {Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: array}}}, nil
+	return keyField.GetName() + " in {keys}", map[string]*schemapb.TemplateValue{
+		"keys": {Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: array}},
+	}, nil
 }
 
 type writeParameters struct {
@@ -276,15 +307,23 @@ func (c *call) writeRows(
 	if parameters.PartialUpdate {
 		return nil, milvusapi.NewError(milvusapi.ErrUnsupported, "partial upsert (partialUpdate)")
 	}
-	request := &milvuspb.InsertRequest{CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName}
+	request := &milvuspb.InsertRequest{
+		CollectionName: parameters.CollectionName,
+		PartitionName:  parameters.PartitionName,
+	}
 	var decodedSchema *schemapb.CollectionSchema
 	for attemptCount := 1; ; attemptCount++ {
-		description, err := c.server.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName})
+		description, err := c.server.DescribeCollection(
+			ctx,
+			&milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName},
+		)
 		if err != nil {
 			return nil, err
 		}
 		rowSchema := &schemapb.CollectionSchema{
-			Fields: description.GetSchema().GetFields(), EnableDynamicField: description.GetSchema().GetEnableDynamicField(),
+			Fields: description.GetSchema().
+				GetFields(),
+			EnableDynamicField: description.GetSchema().GetEnableDynamicField(),
 		}
 		if !proto.Equal(rowSchema, decodedSchema) {
 			columns, rowCount, err := decodeRows(rowSchema, c.data, &c.reservation)
@@ -345,7 +384,10 @@ func (c *call) deleteRows(ctx context.Context, parameters *deleteParameters) (me
 		return nil, err
 	}
 	result, err := c.server.Delete(ctx, &milvuspb.DeleteRequest{
-		CollectionName: parameters.CollectionName, PartitionName: parameters.PartitionName, Expr: parameters.Filter, ExprTemplateValues: templates,
+		CollectionName:     parameters.CollectionName,
+		PartitionName:      parameters.PartitionName,
+		Expr:               parameters.Filter,
+		ExprTemplateValues: templates,
 	})
 	return returnData(object{"deleteCount": result.GetDeleteCnt()}, err)
 }

@@ -36,8 +36,12 @@ const (
 var (
 	errMalformed       = errors.New("malformed request")
 	errUnauthenticated = errors.New("unauthenticated")
-	errTooLarge        = fmt.Errorf("%w: the request exceeds the limit of %d bytes", milvusapi.ErrInvalid, milvusapi.MaxRequestBytes)
-	errUnknownPath     = fmt.Errorf("%w: the call", milvusapi.ErrUnsupported)
+	errTooLarge        = fmt.Errorf(
+		"%w: the request exceeds the limit of %d bytes",
+		milvusapi.ErrInvalid,
+		milvusapi.MaxRequestBytes,
+	)
+	errUnknownPath = fmt.Errorf("%w: the call", milvusapi.ErrUnsupported)
 )
 
 func newInvalidError(message string, arguments ...any) error {
@@ -55,7 +59,11 @@ type Handler struct {
 }
 
 // NewHandler returns a Handler. authorize checks the Authorization header before the body is read.
-func NewHandler(server *milvusapi.Server, budget *milvusapi.MemoryBudget, authorize func(authorization string) error) *Handler {
+func NewHandler(
+	server *milvusapi.Server,
+	budget *milvusapi.MemoryBudget,
+	authorize func(authorization string) error,
+) *Handler {
 	return &Handler{
 		server: server, budget: budget, authorize: authorize, endpoints: listEndpoints(),
 		buffers: sync.Pool{New: func() any { return new([]byte) }},
@@ -106,7 +114,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	c.reservation.ReleaseRequest(c.writeResultBytes)
 
 	buffer := h.buffers.Get().(*[]byte)
-	output := &encoder{output: writer, text: (*buffer)[:0], quotesInt64: strings.EqualFold(request.Header.Get("Accept-Type-Allow-Int64"), "false")}
+	output := &encoder{
+		output:      writer,
+		text:        (*buffer)[:0],
+		quotesInt64: strings.EqualFold(request.Header.Get("Accept-Type-Allow-Int64"), "false"),
+	}
 	output.isNodeClient = request.Header.Get("ContentType") != "" && request.Header.Get("Accept-Type-Allow-Int64") != ""
 	writer.Header().Set("Content-Type", "application/json; charset=utf-8")
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))

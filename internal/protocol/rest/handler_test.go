@@ -67,12 +67,18 @@ func (b *memoryBackend) CreateCollection(_ context.Context, request *seguepb.Cre
 	if b.collection != nil {
 		return milvusapi.ErrUnavailable
 	}
-	b.collection = &milvusapi.Collection{Name: "c", Collection: &seguepb.CollectionRecord{Id: 1, Schema: request.Schema, Attributes: request.Attributes}}
+	b.collection = &milvusapi.Collection{
+		Name:       "c",
+		Collection: &seguepb.CollectionRecord{Id: 1, Schema: request.Schema, Attributes: request.Attributes},
+	}
 	b.rows = schema.NewBatch(request.Schema)
 	return nil
 }
 
-func (b *memoryBackend) Write(ctx context.Context, request *milvusapi.WriteRequest) (result milvusapi.WriteResult, err error) {
+func (b *memoryBackend) Write(
+	ctx context.Context,
+	request *milvusapi.WriteRequest,
+) (result milvusapi.WriteResult, err error) {
 	if request.ReadRows != nil {
 		request.Rows, err = request.ReadRows(ctx)
 	}
@@ -90,9 +96,17 @@ func (b *memoryBackend) Count(context.Context, *milvusapi.Collection, milvusapi.
 	return uint64(b.rows.Len()), nil
 }
 
-func (b *memoryBackend) Search(_ context.Context, _ *milvusapi.Collection, request *milvusapi.SearchRequest) (milvusapi.SearchResult, error) {
+func (b *memoryBackend) Search(
+	_ context.Context,
+	_ *milvusapi.Collection,
+	request *milvusapi.SearchRequest,
+) (milvusapi.SearchResult, error) {
 	b.lastSearch = request
-	return milvusapi.SearchResult{Rows: b.rows, Distances: make([]float32, b.rows.Len()), HitCounts: []uint32{uint32(b.rows.Len())}}, nil
+	return milvusapi.SearchResult{
+		Rows:      b.rows,
+		Distances: make([]float32, b.rows.Len()),
+		HitCounts: []uint32{uint32(b.rows.Len())},
+	}, nil
 }
 
 type fixture struct {
@@ -102,12 +116,19 @@ type fixture struct {
 
 func newFixture(t testing.TB, budgetBytes int) fixture {
 	backend := &memoryBackend{}
-	f := fixture{backend, NewHandler(milvusapi.NewServer(backend), milvusapi.NewMemoryBudget(budgetBytes), func(authorization string) error {
-		if authorization != "" {
-			return errors.New("wrong token")
-		}
-		return nil
-	})}
+	f := fixture{
+		backend,
+		NewHandler(
+			milvusapi.NewServer(backend),
+			milvusapi.NewMemoryBudget(budgetBytes),
+			func(authorization string) error {
+				if authorization != "" {
+					return errors.New("wrong token")
+				}
+				return nil
+			},
+		),
+	}
 	require.Equal(t, `{"code":0,"data":{}}`, f.sendText("collections/create", creationBody))
 	return f
 }
@@ -127,23 +148,42 @@ func (f fixture) sendText(path, body string, headers ...string) string {
 
 func TestRowsOfEveryTypeReadBack(t *testing.T) {
 	f := newFixture(t, 1<<20)
-	assert.Equal(t, `{"code":0,"data":{"insertCount":2,"insertIds":[9007199254740993,2]}}`, f.sendText("entities/insert", insertBody))
+	assert.Equal(
+		t,
+		`{"code":0,"data":{"insertCount":2,"insertIds":[9007199254740993,2]}}`,
+		f.sendText("entities/insert", insertBody),
+	)
 	sparseRow := `{"id":2,"vector":[1,2],"stock":7,"price":null,"weight":null,"active":null,"details":null,"tags":null}`
 	getBody := `{"collectionName":"c","id":[2,"9007199254740993"]}`
 	assert.JSONEq(t, `{"code":0,"data":[`+fullRow+","+sparseRow+"]}", f.sendText("entities/get", getBody))
-	assert.Contains(t, f.sendText("entities/get", getBody, "Accept-Type-Allow-Int64", "false"), `"id":"9007199254740993"`)
+	assert.Contains(
+		t,
+		f.sendText("entities/get", getBody, "Accept-Type-Allow-Int64", "false"),
+		`"id":"9007199254740993"`,
+	)
 
 	assert.Contains(t, f.sendText("entities/search", searchBody), `"tags":null,"distance":0}],"topks":[2]}`)
 	search := f.lastSearch
-	assert.Equal(t, []any{[]float32{1, 2}, 2, 3, float32(-0.25), true}, []any{search.Vectors, search.Limit, search.MinProbeCount, *search.MaxDistance, search.Strong})
+	assert.Equal(
+		t,
+		[]any{[]float32{1, 2}, 2, 3, float32(-0.25), true},
+		[]any{search.Vectors, search.Limit, search.MinProbeCount, *search.MaxDistance, search.Strong},
+	)
 }
 
 func TestLargeBodiesOfUnknownLengthAreStreamedBothWays(t *testing.T) {
 	f := newFixture(t, 64<<20)
 	body := `{"collectionName":"c","data":[` + strings.Repeat(fullRow+",", 2999) + fullRow + "]}"
-	assert.Contains(t, f.sendRequest("entities/upsert", io.MultiReader(strings.NewReader(body))).Body.String(), `"upsertCount":3000`)
+	assert.Contains(
+		t,
+		f.sendRequest("entities/upsert", io.MultiReader(strings.NewReader(body))).Body.String(),
+		`"upsertCount":3000`,
+	)
 	var result struct{ Data []object }
-	require.NoError(t, json.Unmarshal([]byte(f.sendText("entities/query", `{"collectionName":"c","limit":3000}`)), &result))
+	require.NoError(
+		t,
+		json.Unmarshal([]byte(f.sendText("entities/query", `{"collectionName":"c","limit":3000}`)), &result),
+	)
 	assert.Len(t, result.Data, 3000)
 }
 
@@ -162,7 +202,11 @@ func TestInvalidRowsAreNamedAndNotWritten(t *testing.T) {
 		`{"id":1,"vector":[1,2],"details":{"a"}}`: "not valid JSON",
 		`{"id":1,"vector":[1,2],"color":tru}`:     "not valid JSON",
 	} {
-		assert.Contains(t, f.sendText("entities/insert", `{"collectionName":"c","data":[`+fullRow+","+row+"]}"), expected)
+		assert.Contains(
+			t,
+			f.sendText("entities/insert", `{"collectionName":"c","data":[`+fullRow+","+row+"]}"),
+			expected,
+		)
 	}
 	assert.Zero(t, f.rows.Len())
 }
@@ -178,7 +222,11 @@ func TestAValueThatWouldChangeIsRefused(t *testing.T) {
 		`"\udcfc":1`:                    "unpaired surrogate",
 		`"weight":9007199254740993`:     "more digits than a Double holds",
 	} {
-		assert.Contains(t, f.sendText("entities/insert", `{"collectionName":"c","data":{"id":1,"vector":[1,2],`+members+"}}"), expected)
+		assert.Contains(
+			t,
+			f.sendText("entities/insert", `{"collectionName":"c","data":{"id":1,"vector":[1,2],`+members+"}}"),
+			expected,
+		)
 	}
 	assert.Zero(t, f.rows.Len())
 	for members, expected := range map[string]string{
@@ -197,7 +245,10 @@ func TestOnlyASerializedObjectOrArrayIsParsed(t *testing.T) {
 	for sent, expected := range map[string]string{
 		`"{\"size\": 42}"`: `{"size": 42}`, `"[1]"`: `[1]`, `"42"`: `"42"`, `"[draft]"`: `"[draft]"`, `""`: `""`,
 	} {
-		f.sendText("entities/insert", `{"collectionName":"c","data":{"id":1,"vector":[1,2],"details":`+sent+`,"note":`+sent+"}}")
+		f.sendText(
+			"entities/insert",
+			`{"collectionName":"c","data":{"id":1,"vector":[1,2],"details":`+sent+`,"note":`+sent+"}}",
+		)
 		response := f.sendText("entities/query", `{"collectionName":"c"}`)
 		assert.Contains(t, response, `"details":`+expected)
 		assert.Contains(t, response, `"note":`+sent, "a dynamic key has no declared type")
@@ -243,7 +294,14 @@ func TestRefusalsComeBeforeTheBodyIsRead(t *testing.T) {
 
 // FuzzRequest checks that any body gets a JSON response, that only JSON is accepted, and that stored rows encode.
 func FuzzRequest(f *testing.F) {
-	paths := []string{"entities/insert", "entities/search", "entities/get", "entities/query", "entities/delete", "collections/create"}
+	paths := []string{
+		"entities/insert",
+		"entities/search",
+		"entities/get",
+		"entities/query",
+		"entities/delete",
+		"collections/create",
+	}
 	for index, body := range []string{
 		insertBody, searchBody, `{"collectionName":"c","id":[1,"2"]}`, `{"collectionName":"c","outputFields":["count(*)"]}`,
 		`{"collectionName":"c","filter":"id in {a}","exprParams":{"a":[1]}}`, creationBody,

@@ -16,7 +16,9 @@ func checkParse(t *testing.T, text string) {
 	actual, length := parseFloat32([]byte(text))
 	expected, err := strconv.ParseFloat(text, 32)
 	isValid := err == nil && json.Valid([]byte(text))
-	if isParsed := length > 0 && length == len(text); isParsed != isValid || isValid && math.Float32bits(actual) != math.Float32bits(float32(expected)) {
+	if isParsed := length > 0 &&
+		length == len(text); isParsed != isValid ||
+		isValid && math.Float32bits(actual) != math.Float32bits(float32(expected)) {
 		t.Fatalf("%q parses to %v with length %d, expected %v (%v)", text, actual, length, expected, err)
 	}
 }
@@ -25,7 +27,12 @@ func checkFormat(t *testing.T, value float32) {
 	text := string(appendFloat32(nil, value))
 	parsed, err := strconv.ParseFloat(text, 32)
 	if err != nil || math.Float32bits(float32(parsed)) != math.Float32bits(value) || !json.Valid([]byte(text)) ||
-		len(text) > max(len(strconv.FormatFloat(float64(value), 'f', -1, 32)), len(strconv.FormatFloat(float64(value), 'g', -1, 32))) {
+		len(
+			text,
+		) > max(
+			len(strconv.FormatFloat(float64(value), 'f', -1, 32)),
+			len(strconv.FormatFloat(float64(value), 'g', -1, 32)),
+		) {
 		t.Fatalf("%v is formatted as %q", value, text)
 	}
 }

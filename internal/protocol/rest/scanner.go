@@ -19,13 +19,19 @@ type scanner struct {
 }
 
 func (s *scanner) newSyntaxError(expected string) error {
-	return fmt.Errorf("%w: expected %s, found %.20q", errMalformed, expected, s.text[s.position:min(s.position+20, len(s.text))])
+	return fmt.Errorf(
+		"%w: expected %s, found %.20q",
+		errMalformed,
+		expected,
+		s.text[s.position:min(s.position+20, len(s.text))],
+	)
 }
 
 // peekByte skips white space, and returns the next byte or 0 at the end.
 func (s *scanner) peekByte() byte {
 	for ; s.position < len(s.text); s.position++ {
-		if character := s.text[s.position]; character != ' ' && character != '\n' && character != '\t' && character != '\r' {
+		if character := s.text[s.position]; character != ' ' && character != '\n' && character != '\t' &&
+			character != '\r' {
 			return character
 		}
 	}

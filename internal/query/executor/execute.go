@@ -53,7 +53,11 @@ func Execute(ctx context.Context, views []*shard.View, request *seguepb.ReadRequ
 }
 
 // executeOnViews reads views. The current views of the same shards record the filter's use.
-func executeOnViews(ctx context.Context, views, current []*shard.View, request *seguepb.ReadRequest) *seguepb.ReadResponse {
+func executeOnViews(
+	ctx context.Context,
+	views, current []*shard.View,
+	request *seguepb.ReadRequest,
+) *seguepb.ReadResponse {
 	e := executorPool.Get().(*executor)
 	response, err := e.attemptRequest(ctx, views, current, request)
 	if errors.Is(err, errEvicted) {
@@ -222,8 +226,14 @@ func (e *executor) execute(ctx context.Context) (err error) {
 func (e *executor) listRanges() error {
 	for _, view := range e.views {
 		hashRange := view.GetShard().GetRange()
-		if slices.ContainsFunc(e.response.Ranges, func(other *seguepb.HashRange) bool { return schema.OverlapsRange(other, hashRange) }) {
-			return newInvalidError("the hash range of shard %d overlaps another shard of the request", view.GetShard().GetId())
+		if slices.ContainsFunc(
+			e.response.Ranges,
+			func(other *seguepb.HashRange) bool { return schema.OverlapsRange(other, hashRange) },
+		) {
+			return newInvalidError(
+				"the hash range of shard %d overlaps another shard of the request",
+				view.GetShard().GetId(),
+			)
 		}
 		e.response.Ranges = append(e.response.Ranges, hashRange)
 	}

@@ -102,7 +102,8 @@ func (e *executor) reserveColumns(ctx context.Context) error {
 			return e.checkpoint.Err()
 		}
 	}
-	if reserver, isSet := ctx.Value(ResultReserverKey{}).(ResultReserver); isSet && !reserver.ReserveResult(totalBytes) {
+	if reserver, isSet := ctx.Value(ResultReserverKey{}).(ResultReserver); isSet &&
+		!reserver.ReserveResult(totalBytes) {
 		return errNoResultMemory
 	}
 	for output := range e.columns {

@@ -19,7 +19,10 @@ func ReleaseResponse(response *seguepb.ReadResponse) {
 	}
 	if retainedBytes <= maxPooledResponseBytes {
 		*response = seguepb.ReadResponse{
-			Ranges: response.Ranges[:0], Columns: response.Columns[:0], Distances: response.Distances[:0], HitCounts: response.HitCounts[:0],
+			Ranges:            response.Ranges[:0],
+			Columns:           response.Columns[:0],
+			Distances:         response.Distances[:0],
+			HitCounts:         response.HitCounts[:0],
 			DistanceResiduals: response.DistanceResiduals[:0],
 		}
 		responsePool.Put(response)

@@ -33,7 +33,12 @@ func (e *executor) validateSearch() (int, error) {
 	vectorCount := size / (4 * dimension)
 	switch metric, limit, fraction := search.GetMetric(), e.request.GetLimit(), search.GetHashFraction(); {
 	case size == 0 || size%(4*dimension) != 0 || vectorCount > MaxQueryVectors:
-		return 0, newInvalidError("%d bytes are not 1 to %d query vectors of dimension %d", size, MaxQueryVectors, dimension)
+		return 0, newInvalidError(
+			"%d bytes are not 1 to %d query vectors of dimension %d",
+			size,
+			MaxQueryVectors,
+			dimension,
+		)
 	case metric < seguepb.Metric_METRIC_L2 || metric > seguepb.Metric_METRIC_COSINE:
 		return 0, newInvalidError("metric %v is not supported", metric)
 	case limit == 0 || limit > MaxSearchLimit:
@@ -86,10 +91,17 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	}
 
 	e.query = ivf.Query{
-		Metric: search.GetMetric(), K: int(e.request.GetLimit()), Exact: search.GetExact(),
-		MinDistance: search.MinDistance, MaxDistance: search.MaxDistance, HashFraction: search.GetHashFraction(), CompareTies: e.compareHits,
-		ReturnsShare: search.GetReturnsShare(), Effort: ivf.Effort(search.GetEffort()), Checkpoint: &e.checkpoint,
-		UsesFloat32: !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
+		Metric:       search.GetMetric(),
+		K:            int(e.request.GetLimit()),
+		Exact:        search.GetExact(),
+		MinDistance:  search.MinDistance,
+		MaxDistance:  search.MaxDistance,
+		HashFraction: search.GetHashFraction(),
+		CompareTies:  e.compareHits,
+		ReturnsShare: search.GetReturnsShare(),
+		Effort:       ivf.Effort(search.GetEffort()),
+		Checkpoint:   &e.checkpoint,
+		UsesFloat32:  !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
 		// An iterator returns rows of equal score by key, also across pages.
 		OmitsResiduals: e.request.GetIteration() != nil,
 	}

@@ -93,7 +93,8 @@ func (n *needs) listSearchedTargets() (targets []filter.IndexTarget) {
 		}
 	}
 	for _, known := range n.uses {
-		if known.structure == scalarIndex && known.isConfirmed.Load() && known.target.GetColumns()&searchedColumns != 0 {
+		if known.structure == scalarIndex && known.isConfirmed.Load() &&
+			known.target.GetColumns()&searchedColumns != 0 {
 			targets = append(targets, known.target)
 		}
 	}

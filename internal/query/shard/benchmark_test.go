@@ -75,7 +75,11 @@ func runReplicaBenchmarks(b *testing.B, version format.Version) {
 		}
 	})
 	c.applyLog(replica, c.getEndSequence())
-	search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0))}
+	search := &seguepb.Search{
+		FieldId: vectorFieldID,
+		Metric:  seguepb.Metric_METRIC_L2,
+		Vectors: column.Cast[byte](makeVector(0)),
+	}
 	for _, read := range []struct {
 		name, filter string
 		request      *seguepb.ReadRequest

@@ -49,14 +49,20 @@ func TestLoadWithoutMemoryLeavesTheReplicaUnchanged(t *testing.T) {
 func TestStoredRowsLoadWhenTheHeapHasNoCapacityForUnflushedOnes(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.newReplicaWithoutUpdates()
-	require.NoError(t, c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Required }), replica))
+	require.NoError(
+		t,
+		c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Required }), replica),
+	)
 	c.checkReads(replica)
 }
 
 func TestReplicaWithoutMemoryForNodeIndexesAnswersReads(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica := c.newReplicaWithoutUpdates()
-	require.NoError(t, c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Optional }), replica))
+	require.NoError(
+		t,
+		c.loadLatestUnder(newBudgetContext(t, func() memory.Priority { return memory.Optional }), replica),
+	)
 	require.Empty(t, listRowCounts(replica))
 	c.checkReads(replica)
 	c.updateIndex(replica)
@@ -102,7 +108,9 @@ func TestTombstonesThatExceedTheBudgetAreAppliedInParts(t *testing.T) {
 		}
 		// One allocation may have 9 bytes per key. The key index takes 7, and all tombstones take over 60.
 		budget := &memory.Budget{
-			GetLimitBytes: func() int64 { return 20 * keyCount }, ReadHeapBytes: func() int64 { return 0 }, CollectGarbage: func() {},
+			GetLimitBytes:  func() int64 { return 20 * keyCount },
+			ReadHeapBytes:  func() int64 { return 0 },
+			CollectGarbage: func() {},
 		}
 		for _, replica := range []*shard.Replica{c.newReplicaWithoutUpdates(), lagging} {
 			require.NoError(t, c.loadLatestUnder(budget.WrapContext(t.Context()), replica))

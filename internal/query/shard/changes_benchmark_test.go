@@ -82,7 +82,10 @@ func BenchmarkChanges(b *testing.B) {
 		views, pageTime := []*shard.View{acquireView(b, replica)}, time.Duration(0)
 		for range pageCount {
 			request.Filter = c.parseKeyList(random, 200, rowCount)
-			pageTime += measureCPU(b, func() { executor.ReleaseResponse(executor.Execute(b.Context(), views, request)) })
+			pageTime += measureCPU(
+				b,
+				func() { executor.ReleaseResponse(executor.Execute(b.Context(), views, request)) },
+			)
 		}
 		b.ReportMetric(float64(deleteTime.Nanoseconds())/deleteCount, "ns/delete")
 		b.ReportMetric(flushTime.Seconds()*1000/flushCount, "ms/flush")

@@ -21,7 +21,11 @@ type deleteSet struct {
 }
 
 func newDeleteSet(capacity int) *deleteSet {
-	return &deleteSet{bitmap: make([]atomic.Uint64, (capacity+63)/64), ordinals: make([]uint32, capacity), newestCount: new(atomic.Uint32)}
+	return &deleteSet{
+		bitmap:      make([]atomic.Uint64, (capacity+63)/64),
+		ordinals:    make([]uint32, capacity),
+		newestCount: new(atomic.Uint32),
+	}
 }
 
 // isMarked reports whether row is deleted in the newest state. It does not read count.

@@ -36,7 +36,13 @@ const smallFileBytes, smallFilesPerSlot = 256 << 10, 8
 
 // openFileSet returns the files of references with a reference count of 1. It opens only those
 // that previous, which may be nil, does not hold. The caller holds a reference to previous.
-func openFileSet(ctx context.Context, opener filecache.Opener, references []*seguepb.FileReference, previous *fileSet, concurrency int) (*fileSet, error) {
+func openFileSet(
+	ctx context.Context,
+	opener filecache.Opener,
+	references []*seguepb.FileReference,
+	previous *fileSet,
+	concurrency int,
+) (*fileSet, error) {
 	set := &fileSet{byKey: make(map[string]*sharedFile, len(references))}
 	set.references.Store(1)
 	group, ctx := errgroup.WithContext(ctx)

@@ -122,17 +122,31 @@ func newTestCluster(t testing.TB, keyType seguepb.DataType) *testCluster {
 			{Id: serialFieldID, Name: "serial", Type: seguepb.DataType_DATA_TYPE_INT64},
 			{Id: keyFieldID, Name: "id", Type: keyType, PrimaryKey: true, MaxLength: 16},
 			{Id: labelFieldID, Name: "label", Type: seguepb.DataType_DATA_TYPE_STRING, Nullable: true, MaxLength: 2000},
-			{Id: vectorFieldID, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: testDimension},
+			{
+				Id:        vectorFieldID,
+				Name:      "vector",
+				Type:      seguepb.DataType_DATA_TYPE_FLOAT_VECTOR,
+				Dimension: testDimension,
+			},
 		}},
 	}
 	c.cache, c.codebooks = newTestCache(t, c.store), shard.NewCodebookCache()
 	c.indexes = map[*shard.Replica]*nodeindex.Index{}
-	c.history = []records{{&seguepb.CollectionRecord{Schema: c.schema}, &seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: 1}}}}
+	c.history = []records{
+		{
+			&seguepb.CollectionRecord{Schema: c.schema},
+			&seguepb.Manifest{Contents: &seguepb.ShardContents{FlushSequence: 1}},
+		},
+	}
 	return c
 }
 
 // Open implements filecache.Opener.
-func (c *testCluster) Open(ctx context.Context, reference *seguepb.FileReference, pacer objstore.Pacer) (*filecache.File, error) {
+func (c *testCluster) Open(
+	ctx context.Context,
+	reference *seguepb.FileReference,
+	pacer objstore.Pacer,
+) (*filecache.File, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.beforeOpen != nil {
@@ -259,7 +273,10 @@ func (c *testCluster) writeChunk(writes ...testWrite) {
 		}
 		data, err := testCodecs.Records[c.version-1].Encode(c.schema, mutation)
 		require.NoError(c.t, err)
-		chunk.Entries = append(chunk.Entries, wal.Entry{Position: rows[first].position, RowCount: len(write.keys), Version: c.version, Data: data})
+		chunk.Entries = append(
+			chunk.Entries,
+			wal.Entry{Position: rows[first].position, RowCount: len(write.keys), Version: c.version, Data: data},
+		)
 	}
 	c.chunks, c.writes = append(c.chunks, chunk), append(c.writes, rows)
 }
@@ -289,7 +306,12 @@ func (c *testCluster) storeSegment(rows []storedRow, appliedSequence uint64) *se
 	for _, row := range rows {
 		batch.Find(schema.PositionFieldID).AppendInt64(int64(row.position))
 	}
-	result := &seguepb.Segment{Id: fmt.Sprint("segment", c.lastFileID), RowCount: uint64(len(rows)), DeletesAppliedSequence: appliedSequence, Range: wholeRange}
+	result := &seguepb.Segment{
+		Id:                     fmt.Sprint("segment", c.lastFileID),
+		RowCount:               uint64(len(rows)),
+		DeletesAppliedSequence: appliedSequence,
+		Range:                  wholeRange,
+	}
 	c.segmentRows[result.Id] = rows
 	files, err := testCodecs.Segments[c.version-1].Encode(c.schema, batch)
 	require.NoError(c.t, err)
@@ -297,12 +319,18 @@ func (c *testCluster) storeSegment(rows []storedRow, appliedSequence uint64) *se
 		result.Files = append(result.Files, c.storeFile(format.KindSegment, c.version, file.Data))
 	}
 	if c.codebook != nil {
-		input := rabitq.BuildInput{Codebook: c.codebook.Codebook, Vectors: column.NewVectors(column.Cast[float32](batch[3].Data), testDimension), Lists: make([]uint32, len(rows))}
+		input := rabitq.BuildInput{
+			Codebook: c.codebook.Codebook,
+			Vectors:  column.NewVectors(column.Cast[float32](batch[3].Data), testDimension),
+			Lists:    make([]uint32, len(rows)),
+		}
 		c.codebook.Assign(input.Vectors, 0, input.Lists)
 		data, err := testCodecs.Indexes[c.version-1].Encode(input)
 		require.NoError(c.t, err)
 		active := schema.FindActiveCodebook(c.getLatest().collection, vectorFieldID)
-		result.Indexes = []*seguepb.IndexReference{{FieldId: vectorFieldID, CodebookId: active.GetId(), File: c.storeFile(format.KindIndex, c.version, data)}}
+		result.Indexes = []*seguepb.IndexReference{
+			{FieldId: vectorFieldID, CodebookId: active.GetId(), File: c.storeFile(format.KindIndex, c.version, data)},
+		}
 	}
 	return result
 }
@@ -315,7 +343,10 @@ func (c *testCluster) commit(modify func(*seguepb.CollectionRecord, *seguepb.Sha
 	contents := next.manifest.Contents
 	modify(next.collection, contents)
 	contents.TombstoneFiles = slices.DeleteFunc(contents.TombstoneFiles, func(file *seguepb.TombstoneFile) bool {
-		return !slices.ContainsFunc(contents.Segments, func(s *seguepb.Segment) bool { return s.DeletesAppliedSequence < file.EndSequence })
+		return !slices.ContainsFunc(
+			contents.Segments,
+			func(s *seguepb.Segment) bool { return s.DeletesAppliedSequence < file.EndSequence },
+		)
 	})
 	c.history = append(c.history, next)
 	return next
@@ -335,7 +366,10 @@ func (c *testCluster) flushLog(endSequence uint64) records {
 		}
 		if len(writes) > 0 {
 			file := c.storeFile(format.KindTombstone, c.version, testCodecs.Tombstones[c.version-1].Encode(set))
-			contents.TombstoneFiles = append(contents.TombstoneFiles, &seguepb.TombstoneFile{File: file, EndSequence: endSequence, TombstoneCount: uint64(len(writes))})
+			contents.TombstoneFiles = append(
+				contents.TombstoneFiles,
+				&seguepb.TombstoneFile{File: file, EndSequence: endSequence, TombstoneCount: uint64(len(writes))},
+			)
 		}
 	})
 }
@@ -379,7 +413,11 @@ func (c *testCluster) trainCodebookForMetric(rowCount int, metric seguepb.Metric
 	}
 	var err error
 	c.codebook, err = ivf.Train(c.t.Context(), sample, ivf.TrainConfig{
-		Dimension: testDimension, Metric: metric, CollectionRowCount: rowCount, Seed: uint64(len(c.history)), Parallelism: 1,
+		Dimension:          testDimension,
+		Metric:             metric,
+		CollectionRowCount: rowCount,
+		Seed:               uint64(len(c.history)),
+		Parallelism:        1,
 	})
 	require.NoError(c.t, err)
 	return c.commit(func(collection *seguepb.CollectionRecord, _ *seguepb.ShardContents) {

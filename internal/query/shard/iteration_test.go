@@ -41,7 +41,10 @@ func (c *testCluster) executePage(
 	response := c.executeRead(views, text, &seguepb.ReadRequest{
 		Limit: 2000, Iteration: iteration, RequiredFeatures: uint64(features),
 		Search: &seguepb.Search{
-			FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0)), Exact: true,
+			FieldId: vectorFieldID,
+			Metric:  seguepb.Metric_METRIC_L2,
+			Vectors: column.Cast[byte](makeVector(0)),
+			Exact:   true,
 		},
 	})
 	require.NotNil(c.t, response.Fingerprint)

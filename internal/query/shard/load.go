@@ -40,7 +40,11 @@ const segmentRowBytes = 5
 // Reads and Apply continue during the load. If the flush sequence is above GetEndSequence, the end
 // sequence advances to it. After an error the replica is unchanged, or has all of manifest. A file that this binary cannot
 // read gives format.ErrUnsupportedVersion or format.ErrCorrupt, and a load beyond the budget of ctx memory.ErrExhausted.
-func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) error {
+func (r *Replica) LoadManifest(
+	ctx context.Context,
+	collection *seguepb.CollectionRecord,
+	manifest *seguepb.Manifest,
+) error {
 	r.loadMutex.Lock()
 	defer r.loadMutex.Unlock()
 	l := &loader{Replica: r, next: &state{version: version{collection: collection, manifest: manifest}}}
@@ -65,7 +69,12 @@ func (r *Replica) LoadManifest(ctx context.Context, collection *seguepb.Collecti
 	if l.next.files != nil && !l.isSwapped {
 		l.next.files.release()
 	}
-	return fmt.Errorf("shard %d: load manifest revision %d: %w", r.config.Shard.GetId(), l.next.manifest.GetHeader().GetRevision(), err)
+	return fmt.Errorf(
+		"shard %d: load manifest revision %d: %w",
+		r.config.Shard.GetId(),
+		l.next.manifest.GetHeader().GetRevision(),
+		err,
+	)
 }
 
 // loader builds the next state beside the current one.
@@ -104,7 +113,12 @@ func (l *loader) load(ctx context.Context) error {
 	if l.start != nil {
 		previousFiles = l.start.files
 		if loaded := l.start.manifest.GetContents().GetFlushSequence(); l.getFlushSequence() < loaded {
-			return format.NewCorruptError(format.KindManifest, "the flush sequence decreased from %d to %d", loaded, l.getFlushSequence())
+			return format.NewCorruptError(
+				format.KindManifest,
+				"the flush sequence decreased from %d to %d",
+				loaded,
+				l.getFlushSequence(),
+			)
 		}
 	}
 	codebooks, err := l.listCodebooks()
@@ -156,8 +170,13 @@ func (l *loader) listCodebooks() (map[uint64]*seguepb.CodebookReference, error) 
 		for _, index := range segment.GetIndexes() {
 			reference := known[index.GetCodebookId()]
 			if reference == nil || reference.GetFieldId() != index.GetFieldId() {
-				return nil, fmt.Errorf("segment %s: collection revision %d has no codebook %d for field %d",
-					segment.GetId(), l.next.collection.GetHeader().GetRevision(), index.GetCodebookId(), index.GetFieldId())
+				return nil, fmt.Errorf(
+					"segment %s: collection revision %d has no codebook %d for field %d",
+					segment.GetId(),
+					l.next.collection.GetHeader().GetRevision(),
+					index.GetCodebookId(),
+					index.GetFieldId(),
+				)
 			}
 			needed[reference.GetId()] = reference
 		}
@@ -169,12 +188,19 @@ func (l *loader) listCodebooks() (map[uint64]*seguepb.CodebookReference, error) 
 // listFiles returns every file of the next state, after checking that this binary reads its version.
 // It includes the tombstone files whose deletes the log has already supplied, because an open file
 // stays in the cache for a restart.
-func (l *loader) listFiles(codebooks map[uint64]*seguepb.CodebookReference) (references []*seguepb.FileReference, err error) {
+func (l *loader) listFiles(
+	codebooks map[uint64]*seguepb.CodebookReference,
+) (references []*seguepb.FileReference, err error) {
 	addFile := func(reference *seguepb.FileReference, kind format.Kind, versions format.Range) {
 		references = append(references, reference)
 		problem := versions.Check(kind, reference.GetVersion())
 		if format.Kind(reference.GetKind()) != kind {
-			problem = format.NewCorruptError(format.KindManifest, "the reference has kind %d, expected %s", reference.GetKind(), kind)
+			problem = format.NewCorruptError(
+				format.KindManifest,
+				"the reference has kind %d, expected %s",
+				reference.GetKind(),
+				kind,
+			)
 		}
 		if problem != nil && err == nil {
 			err = fmt.Errorf("file %s: %w", reference.GetKey(), problem)
@@ -184,13 +210,23 @@ func (l *loader) listFiles(codebooks map[uint64]*seguepb.CodebookReference) (ref
 	segmentIDs := map[string]bool{}
 	for _, segment := range contents.GetSegments() {
 		if len(segment.GetFiles()) == 0 || segmentIDs[segment.GetId()] {
-			return nil, format.NewCorruptError(format.KindManifest, "segment %s has no files or is listed twice", segment.GetId())
+			return nil, format.NewCorruptError(
+				format.KindManifest,
+				"segment %s has no files or is listed twice",
+				segment.GetId(),
+			)
 		}
 		segmentIDs[segment.GetId()] = true
 		for _, file := range segment.GetFiles() {
 			addFile(file, format.KindSegment, codecs.Segments.Range())
 			if first := segment.GetFiles()[0]; file.GetVersion() != first.GetVersion() && err == nil {
-				err = format.NewCorruptError(format.KindManifest, "segment %s has files of versions %d and %d", segment.GetId(), first.GetVersion(), file.GetVersion())
+				err = format.NewCorruptError(
+					format.KindManifest,
+					"segment %s has files of versions %d and %d",
+					segment.GetId(),
+					first.GetVersion(),
+					file.GetVersion(),
+				)
 			}
 		}
 		for _, index := range segment.GetIndexes() {
@@ -209,13 +245,26 @@ func (l *loader) listFiles(codebooks map[uint64]*seguepb.CodebookReference) (ref
 func (l *loader) decodeCodebooks(references map[uint64]*seguepb.CodebookReference) error {
 	l.codebooks = map[uint64]*ivf.Codebook{}
 	for id, reference := range references {
-		decoded, err := l.config.Codebooks.decode(reference.GetFile().GetKey(), l.next.files.getData(reference.GetFile()))
+		decoded, err := l.config.Codebooks.decode(
+			reference.GetFile().GetKey(),
+			l.next.files.getData(reference.GetFile()),
+		)
 		if err != nil {
 			return fmt.Errorf("codebook %d: %w", id, err)
 		}
-		if field := schema.FindField(l.config.Schema, reference.GetFieldId()); !schema.IsVector(field) || decoded.Dimension() != int(field.GetDimension()) {
-			return format.NewCorruptError(format.KindCodebook, "codebook %d has dimension %d, field %d has dimension %d",
-				id, decoded.Dimension(), reference.GetFieldId(), field.GetDimension())
+		if field := schema.FindField(
+			l.config.Schema,
+			reference.GetFieldId(),
+		); !schema.IsVector(field) ||
+			decoded.Dimension() != int(field.GetDimension()) {
+			return format.NewCorruptError(
+				format.KindCodebook,
+				"codebook %d has dimension %d, field %d has dimension %d",
+				id,
+				decoded.Dimension(),
+				reference.GetFieldId(),
+				field.GetDimension(),
+			)
 		}
 		l.codebooks[id] = decoded
 	}
@@ -348,7 +397,14 @@ func (r *Replica) openTombstones(source *version, appliedSequence uint64) ([]tom
 		stream, err := tombstoneCodec.Open(opened.Data)
 		count, width := stream.Count, stream.Layout.Width
 		if err == nil && (uint64(count) != file.GetTombstoneCount() || count > 0 && width != keyWidth) {
-			err = format.NewCorruptError(format.KindTombstone, "%d keys of width %d, expected %d of width %d", count, width, file.GetTombstoneCount(), keyWidth)
+			err = format.NewCorruptError(
+				format.KindTombstone,
+				"%d keys of width %d, expected %d of width %d",
+				count,
+				width,
+				file.GetTombstoneCount(),
+				keyWidth,
+			)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("file %s: %w", file.GetFile().GetKey(), err)
@@ -366,9 +422,14 @@ func (l *loader) prepareTail() {
 	}
 	if l.start != nil && l.start.endSequence >= l.getFlushSequence() {
 		steps := l.start.history.steps
-		hasCodebooks := slices.EqualFunc(l.start.GetUnflushedPart().Vectors, codebooks, func(source ivf.Source, active *ivf.Codebook) bool {
-			return source.Buffer == nil && active == nil || source.Buffer != nil && source.Buffer.Codebook() == active
-		})
+		hasCodebooks := slices.EqualFunc(
+			l.start.GetUnflushedPart().Vectors,
+			codebooks,
+			func(source ivf.Source, active *ivf.Codebook) bool {
+				return source.Buffer == nil && active == nil ||
+					source.Buffer != nil && source.Buffer.Codebook() == active
+			},
+		)
 		if hasCodebooks && (len(steps) == 0 || steps[0].sequence >= l.getFlushSequence()) {
 			l.next.tail = l.previous.tail
 			return
@@ -391,7 +452,8 @@ func (l *loader) replay(view *View) {
 	}
 	steps := l.listPendingSteps(view)
 	l.replayedCount = len(view.history.steps)
-	if l.privateTail == nil && !slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
+	if l.privateTail == nil &&
+		!slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
 		return
 	}
 	if l.privateTail != nil {

@@ -93,7 +93,13 @@ func TestVersion2ColumnsLoadWithNoMoreHeapThanVersion1(t *testing.T) {
 	for fieldType := seguepb.DataType_DATA_TYPE_BOOL; fieldType <= seguepb.DataType_DATA_TYPE_ARRAY; fieldType++ {
 		for _, isNullable := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/nullable=%t", fieldType, isNullable), func(t *testing.T) {
-				field := &seguepb.Field{Id: labelFieldID, Name: "value", Type: fieldType, Nullable: isNullable, MaxLength: 100}
+				field := &seguepb.Field{
+					Id:        labelFieldID,
+					Name:      "value",
+					Type:      fieldType,
+					Nullable:  isNullable,
+					MaxLength: 100,
+				}
 				requireNoGrowth(t, func(version format.Version) uint64 {
 					c := newTestCluster(t, seguepb.DataType_DATA_TYPE_INT64)
 					c.version = version
@@ -120,11 +126,15 @@ func TestVersion2KeysTombstonesAndIndexesLoadWithNoMoreHeapThanVersion1(t *testi
 				c.version = version
 				c.trainCodebook(2000)
 				for first := range 2 {
-					c.writeChunk(testWrite{record.Upsert, makeKeyRange(first*10_000, first*10_000+memoryTestRowCount/2)})
+					c.writeChunk(
+						testWrite{record.Upsert, makeKeyRange(first*10_000, first*10_000+memoryTestRowCount/2)},
+					)
 					c.flushLog(c.getEndSequence())
 				}
 				require.NotEmpty(t, c.getLatest().manifest.GetContents().GetTombstoneFiles())
-				return c.measureLoad(func(view *shard.View) { require.Equal(t, 10_000+memoryTestRowCount/2, view.CountLiveRows()) })
+				return c.measureLoad(
+					func(view *shard.View) { require.Equal(t, 10_000+memoryTestRowCount/2, view.CountLiveRows()) },
+				)
 			})
 		})
 	}

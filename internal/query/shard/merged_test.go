@@ -100,7 +100,10 @@ func TestCompactionKeepsTheCodesOfTheMergedIndex(t *testing.T) {
 	c.flushLog(c.getEndSequence())
 	segment := 0
 	// The manifest is ahead of the log, so the load also replaces the deletes of the remaining members.
-	c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == 2 || segment == 5 }))
+	c.loadRecords(
+		replica,
+		c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == 2 || segment == 5 }),
+	)
 	relocated := listMerged(replica, 0)[0].Source.Index
 	require.Same(t, &codes.GetLayout().Codes[0], &relocated.GetLayout().Codes[0])
 	require.Equal(t, []int{6 * segmentKeyCount, 100}, listRowCounts(replica), "only the upserted rows are copied")
@@ -183,12 +186,23 @@ func TestSearchAmongIdenticalVectorsSkipsTheRowsOfReplacedSegments(t *testing.T)
 		// The new codebook keeps the rows of the replaced segment from being relocated.
 		c.trainCodebook(1000)
 		segment := 0
-		c.loadRecords(replica, c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == replaced }))
+		c.loadRecords(
+			replica,
+			c.compactSegments(c.getEndSequence(), func() bool { segment++; return segment == replaced }),
+		)
 		require.Contains(t, listRowCounts(replica), 4*segmentKeyCount)
 
 		view, _ := replica.AcquireView()
-		search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(firstDuplicateSerial))}
-		c.checkColumns(c.getExpectedRows(view)[:10], c.executeRead([]*shard.View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search}), "lowest keys")
+		search := &seguepb.Search{
+			FieldId: vectorFieldID,
+			Metric:  seguepb.Metric_METRIC_L2,
+			Vectors: column.Cast[byte](makeVector(firstDuplicateSerial)),
+		}
+		c.checkColumns(
+			c.getExpectedRows(view)[:10],
+			c.executeRead([]*shard.View{view}, "", &seguepb.ReadRequest{Limit: 10, Search: search}),
+			"lowest keys",
+		)
 		view.Release()
 	}
 }
@@ -252,7 +266,11 @@ func TestNewSegmentHasItsScalarIndexesBeforeItServes(t *testing.T) {
 	c.searchWithFilter(replica, "label == 'label1'")
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(1000, 1600)})
 	c.loadRecords(replica, c.flushLog(c.getEndSequence()))
-	require.Equal(t, 600, replica.PeekView().Parts[1].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)))
+	require.Equal(
+		t,
+		600,
+		replica.PeekView().Parts[1].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, labelFieldID)),
+	)
 }
 
 func TestFirstLoadBuildsTheDeclaredIndexesAndThoseOfItsPeer(t *testing.T) {

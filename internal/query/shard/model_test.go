@@ -31,14 +31,19 @@ const modelKeyCount = 2500
 func (c *testCluster) getExpectedRows(views ...*shard.View) (rows []storedRow) {
 	for _, view := range views {
 		rows = append(rows, slices.DeleteFunc(c.getLastWrites(1, view.GetEndSequence()), func(row storedRow) bool {
-			return isDelete(row) || !schema.ContainsHash(view.GetShard().GetRange(), schema.HashKey(c.encodeKey(row.key)))
+			return isDelete(row) ||
+				!schema.ContainsHash(view.GetShard().GetRange(), schema.HashKey(c.encodeKey(row.key)))
 		})...)
 	}
 	slices.SortFunc(rows, func(left, right storedRow) int { return left.key - right.key })
 	return rows
 }
 
-func (c *testCluster) executeRead(views []*shard.View, text string, request *seguepb.ReadRequest) *seguepb.ReadResponse {
+func (c *testCluster) executeRead(
+	views []*shard.View,
+	text string,
+	request *seguepb.ReadRequest,
+) *seguepb.ReadResponse {
 	var err error
 	request.Filter, err = filter.Parse(c.schema, text, nil)
 	assert.NoError(c.t, err)
@@ -52,8 +57,21 @@ func (c *testCluster) executeRead(views []*shard.View, text string, request *seg
 // checkColumns compares every output field with the expected rows.
 func (c *testCluster) checkColumns(expected []storedRow, response *seguepb.ReadResponse, description string) {
 	for index, values := range c.makeBatch(expected) {
-		data := &seguepb.ColumnData{FieldId: values.FieldID, Width: uint32(values.Width), Data: values.Data, Offsets: values.Offsets, Nulls: values.Nulls}
-		if !assert.True(c.t, proto.Equal(data, response.GetColumns()[index]), "%s: field %d, %d rows expected", description, values.FieldID, len(expected)) {
+		data := &seguepb.ColumnData{
+			FieldId: values.FieldID,
+			Width:   uint32(values.Width),
+			Data:    values.Data,
+			Offsets: values.Offsets,
+			Nulls:   values.Nulls,
+		}
+		if !assert.True(
+			c.t,
+			proto.Equal(data, response.GetColumns()[index]),
+			"%s: field %d, %d rows expected",
+			description,
+			values.FieldID,
+			len(expected),
+		) {
 			return
 		}
 	}
@@ -77,20 +95,29 @@ func (c *testCluster) generateFilter(random *rand.Rand) (string, func(storedRow)
 	serial, key := random.IntN(c.lastSerial+1), random.IntN(modelKeyCount)
 	switch random.IntN(7) {
 	case 0:
-		return fmt.Sprintf("%d <= serial < %d", serial, serial+60), func(row storedRow) bool { return serial <= row.serial && row.serial < serial+60 }
+		return fmt.Sprintf(
+			"%d <= serial < %d",
+			serial,
+			serial+60,
+		), func(row storedRow) bool { return serial <= row.serial && row.serial < serial+60 }
 	case 1:
 		return "label == 'label3' or label == 'label11'", func(row storedRow) bool { return slices.Contains([]string{"label3", "label11"}, makeLabel(row.serial)) }
 	case 2:
 		return "id > " + c.formatKey(key), func(row storedRow) bool { return row.key > key }
 	case 3:
-		return "label is not null and id > " + c.formatKey(key), func(row storedRow) bool { return row.key > key && makeLabel(row.serial) != "" }
+		return "label is not null and id > " + c.formatKey(
+			key,
+		), func(row storedRow) bool { return row.key > key && makeLabel(row.serial) != "" }
 	case 4:
 		keys, texts := map[int]bool{}, []string{}
 		for range 50 {
 			key := generateKey(random)
 			keys[key], texts = true, append(texts, c.formatKey(key))
 		}
-		return "serial % 3 != 0 and id in [" + strings.Join(texts, ",") + "]", func(row storedRow) bool { return keys[row.key] && row.serial%3 != 0 }
+		return "serial % 3 != 0 and id in [" + strings.Join(
+			texts,
+			",",
+		) + "]", func(row storedRow) bool { return keys[row.key] && row.serial%3 != 0 }
 	}
 	return "", func(storedRow) bool { return true }
 }
@@ -99,10 +126,19 @@ func (c *testCluster) generateFilter(random *rand.Rand) (string, func(storedRow)
 func (c *testCluster) checkRandomReads(random *rand.Rand, views []*shard.View) {
 	text, matches := c.generateFilter(random)
 	expected := slices.DeleteFunc(c.getExpectedRows(views...), func(row storedRow) bool { return !matches(row) })
-	assert.EqualValues(c.t, len(expected), c.executeRead(views, text, &seguepb.ReadRequest{Count: true}).GetCount(), text)
+	assert.EqualValues(
+		c.t,
+		len(expected),
+		c.executeRead(views, text, &seguepb.ReadRequest{Count: true}).GetCount(),
+		text,
+	)
 	limit := 1 + random.IntN(20)
 	hitCount := min(limit, len(expected))
-	c.checkColumns(expected[:hitCount], c.executeRead(views, text, &seguepb.ReadRequest{Limit: uint32(limit)}), "query "+text)
+	c.checkColumns(
+		expected[:hitCount],
+		c.executeRead(views, text, &seguepb.ReadRequest{Limit: uint32(limit)}),
+		"query "+text,
+	)
 
 	search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Exact: true}
 	var nearest []storedRow
@@ -125,17 +161,32 @@ func (c *testCluster) checkRandomReads(random *rand.Rand, views []*shard.View) {
 	}
 	response := c.executeRead(views, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
 	c.checkColumns(nearest, response, "exact search "+text)
-	assert.True(c.t, slices.Equal(distances, response.GetDistances()), "distances %v, expected %v", response.GetDistances(), distances)
+	assert.True(
+		c.t,
+		slices.Equal(distances, response.GetDistances()),
+		"distances %v, expected %v",
+		response.GetDistances(),
+		distances,
+	)
 
 	// An approximate search whose limit exceeds the matching rows returns exactly those, in order.
 	search.Exact, search.Vectors = false, search.Vectors[4*testDimension:]
-	c.checkColumns(expected, c.executeRead(views, text, &seguepb.ReadRequest{Limit: modelKeyCount, Search: search}), "complete search "+text)
+	c.checkColumns(
+		expected,
+		c.executeRead(views, text, &seguepb.ReadRequest{Limit: modelKeyCount, Search: search}),
+		"complete search "+text,
+	)
 
 	// Any other returns min(k, matching rows) distinct matching rows.
 	response = c.executeRead(views, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
 	assert.Equal(c.t, []uint32{uint32(hitCount)}, response.GetHitCounts(), text)
 	serials := column.Cast[int64](response.GetColumns()[1].GetData())
-	assert.Len(c.t, slices.DeleteFunc(expected, func(row storedRow) bool { return !slices.Contains(serials, int64(row.serial)) }), hitCount, text)
+	assert.Len(
+		c.t,
+		slices.DeleteFunc(expected, func(row storedRow) bool { return !slices.Contains(serials, int64(row.serial)) }),
+		hitCount,
+		text,
+	)
 }
 
 // generateKey makes a few keys far more frequent than the rest.
@@ -146,7 +197,10 @@ func generateKey(random *rand.Rand) int {
 // generateHistory writes a log, with flushes, compactions and codebooks in both format generations.
 func generateHistory(t *testing.T, seed uint64) (*testCluster, *rand.Rand) {
 	random := rand.New(rand.NewPCG(seed, 3))
-	c := newTestCluster(t, []seguepb.DataType{seguepb.DataType_DATA_TYPE_INT64, seguepb.DataType_DATA_TYPE_STRING}[seed%2])
+	c := newTestCluster(
+		t,
+		[]seguepb.DataType{seguepb.DataType_DATA_TYPE_INT64, seguepb.DataType_DATA_TYPE_STRING}[seed%2],
+	)
 	c.writeChunk(testWrite{record.Insert, makeKeyRange(0, modelKeyCount*3/4)})
 	previousFlush := uint64(1)
 	for step := range 60 {
@@ -158,7 +212,10 @@ func generateHistory(t *testing.T, seed uint64) (*testCluster, *rand.Rand) {
 			previousFlush = flushed
 			c.flushLog(flushed + random.Uint64N(c.getEndSequence()-flushed+1))
 		case choice < 3:
-			c.compactSegments([]uint64{previousFlush, flushed}[random.IntN(2)], func() bool { return random.IntN(3) > 0 })
+			c.compactSegments(
+				[]uint64{previousFlush, flushed}[random.IntN(2)],
+				func() bool { return random.IntN(3) > 0 },
+			)
 		default:
 			writes := make([]testWrite, random.IntN(4))
 			for index := range writes {

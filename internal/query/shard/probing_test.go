@@ -26,9 +26,16 @@ func (c *testCluster) checkProbingSearch(random *rand.Rand, view *shard.View, li
 	text, matches := "", func(int) bool { return true }
 	switch random.IntN(5) {
 	case 0, 1:
-		text, matches = fmt.Sprintf("%d <= serial < %d", low, low+width), func(serial int) bool { return low <= serial && serial < low+width }
+		text, matches = fmt.Sprintf(
+			"%d <= serial < %d",
+			low,
+			low+width,
+		), func(serial int) bool { return low <= serial && serial < low+width }
 	case 2:
-		text, matches = fmt.Sprintf("label == 'label3' and serial < %d", low), func(serial int) bool { return serial < low && serial%40 == 3 && makeLabel(serial) != "" }
+		text, matches = fmt.Sprintf(
+			"label == 'label3' and serial < %d",
+			low,
+		), func(serial int) bool { return serial < low && serial%40 == 3 && makeLabel(serial) != "" }
 	case 3:
 		text, matches = fmt.Sprintf("serial %% %d == 0", width), func(serial int) bool { return serial%width == 0 }
 	}
@@ -38,14 +45,24 @@ func (c *testCluster) checkProbingSearch(random *rand.Rand, view *shard.View, li
 			unseenSerials[int64(row.serial)] = true
 		}
 	}
-	limit, query := 1+random.IntN(1<<random.IntN(11)), makeVector(drawElement(random, random.Int(), random.Int(), firstDuplicateSerial))
+	limit, query := 1+random.IntN(
+		1<<random.IntN(11),
+	), makeVector(
+		drawElement(random, random.Int(), random.Int(), firstDuplicateSerial),
+	)
 	search := &seguepb.Search{
 		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](query),
 		HashFraction: drawElement[float32](random, 1, 0.2), ProbeCount: drawElement[uint32](random, 0, 0, 2),
 		IsProbeCountFixed: random.IntN(2) == 0,
 	}
 	if random.IntN(2) == 0 {
-		search.Probes = [][]byte{c.codebook.Rank(nil, query, ivf.RankOptions{K: limit, ProbeCount: int(search.ProbeCount), Filtered: text != ""})}
+		search.Probes = [][]byte{
+			c.codebook.Rank(
+				nil,
+				query,
+				ivf.RankOptions{K: limit, ProbeCount: int(search.ProbeCount), Filtered: text != ""},
+			),
+		}
 	}
 	response := c.executeRead([]*shard.View{view}, text, &seguepb.ReadRequest{Limit: uint32(limit), Search: search})
 	serials := column.Cast[int64](response.GetColumns()[1].GetData())
@@ -70,7 +87,12 @@ func TestProbingSearchesAreCompleteWhileTheMergedIndexIsOutdated(t *testing.T) {
 	const segmentCount = 8
 	for segment := range segmentCount {
 		c.version = format.Version(1 + segment%2)
-		c.writeChunk(testWrite{record.Insert, makeKeyRange(segment*probedKeyCount/segmentCount, (segment+1)*probedKeyCount/segmentCount)})
+		c.writeChunk(
+			testWrite{
+				record.Insert,
+				makeKeyRange(segment*probedKeyCount/segmentCount, (segment+1)*probedKeyCount/segmentCount),
+			},
+		)
 		c.flushLog(c.getEndSequence())
 	}
 	c.lastSerial = 2 * firstDuplicateSerial
@@ -80,13 +102,19 @@ func TestProbingSearchesAreCompleteWhileTheMergedIndexIsOutdated(t *testing.T) {
 	require.NotNil(t, c.findOrderedCodes(replica))
 	compactEveryFourthSegment := func() {
 		segment := 0
-		c.compactSegments(c.flushLog(c.getEndSequence()).manifest.GetContents().GetFlushSequence(), func() bool { segment++; return segment%4 == 0 })
+		c.compactSegments(
+			c.flushLog(c.getEndSequence()).manifest.GetContents().GetFlushSequence(),
+			func() bool { segment++; return segment%4 == 0 },
+		)
 	}
 	for _, change := range []func(){
 		func() {}, compactEveryFourthSegment, func() { c.trainCodebook(probedKeyCount / 4) }, func() { c.updateIndex(replica) }, compactEveryFourthSegment,
 	} {
 		key := random.IntN(probedKeyCount)
-		c.writeChunk(testWrite{record.Delete, makeKeyRange(key, key+3000)}, testWrite{record.Upsert, makeKeyRange(key/2, key/2+1000)})
+		c.writeChunk(
+			testWrite{record.Delete, makeKeyRange(key, key+3000)},
+			testWrite{record.Upsert, makeKeyRange(key/2, key/2+1000)},
+		)
 		c.applyLog(replica, c.getEndSequence())
 		change()
 		c.loadRecords(replica, c.getLatest())

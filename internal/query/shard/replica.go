@@ -107,7 +107,12 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 		}
 		var err error
 		if mutations[index], err = r.decodeEntry(entry, batch.EndSequence); err != nil {
-			return fmt.Errorf("shard %d: log record at sequence %d: %w", r.config.Shard.GetId(), entry.Position.Sequence(), err)
+			return fmt.Errorf(
+				"shard %d: log record at sequence %d: %w",
+				r.config.Shard.GetId(),
+				entry.Position.Sequence(),
+				err,
+			)
 		}
 	}
 
@@ -143,8 +148,13 @@ func (r *Replica) decodeEntry(entry wal.Entry, endSequence uint64) (record.Mutat
 	}
 	mutation, err := recordCodec.Decode(r.config.Schema, entry.Data)
 	if err == nil && (mutation.Rows.Len() != entry.RowCount || entry.Position.Sequence() >= endSequence) {
-		err = format.NewCorruptError(format.KindRecord, "%d rows in an entry of %d rows, in a batch that ends at sequence %d",
-			mutation.Rows.Len(), entry.RowCount, endSequence)
+		err = format.NewCorruptError(
+			format.KindRecord,
+			"%d rows in an entry of %d rows, in a batch that ends at sequence %d",
+			mutation.Rows.Len(),
+			entry.RowCount,
+			endSequence,
+		)
 	}
 	return mutation, err
 }

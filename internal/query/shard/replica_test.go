@@ -76,7 +76,10 @@ func TestManifestAheadOfLogLeavesEarlierViewsWhole(t *testing.T) {
 	c.checkReplica(replica)
 
 	// The log reader still delivers the flushed chunk, here in one batch with the next.
-	require.NoError(t, replica.Apply(wal.Batch{Entries: slices.Concat(c.chunks[2].Entries, c.chunks[3].Entries), EndSequence: 4}))
+	require.NoError(
+		t,
+		replica.Apply(wal.Batch{Entries: slices.Concat(c.chunks[2].Entries, c.chunks[3].Entries), EndSequence: 4}),
+	)
 	c.checkReplica(replica)
 	assert.Zero(t, acquireView(t, replica).GetUnflushedPart().RowCount)
 }
@@ -157,7 +160,11 @@ func TestUnreadableManifestIsRefusedAndChangesNothing(t *testing.T) {
 		assert.EqualValues(t, 2, replica.GetEndSequence(), name)
 		c.checkReplica(replica)
 	}
-	assert.ErrorContains(t, c.newReplica(wholeRange).LoadManifest(t.Context(), c.history[0].collection, next.manifest), "has no codebook")
+	assert.ErrorContains(
+		t,
+		c.newReplica(wholeRange).LoadManifest(t.Context(), c.history[0].collection, next.manifest),
+		"has no codebook",
+	)
 	c.loadRecords(replica, next)
 	c.checkReplica(replica)
 }
@@ -208,7 +215,14 @@ func TestFileThatDisagreesWithTheManifestIsRefused(t *testing.T) {
 			modify(manifest.Contents.Segments[2], manifest.Contents.TombstoneFiles[1])
 			for _, loading := range []*shard.Replica{replica, c.newReplica(wholeRange)} {
 				err := loading.LoadManifest(t.Context(), next.collection, manifest)
-				require.True(t, errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion), "version %d, %s: %v", version, name, err)
+				require.True(
+					t,
+					errors.Is(err, format.ErrCorrupt) || errors.Is(err, format.ErrUnsupportedVersion),
+					"version %d, %s: %v",
+					version,
+					name,
+					err,
+				)
 			}
 			require.EqualValues(t, 2, replica.GetEndSequence(), name)
 			c.checkReplica(replica)
@@ -255,7 +269,11 @@ func TestFilesOpenOnceAndCloseAfterTheLastView(t *testing.T) {
 	_, isLoaded := replica.AcquireView()
 	assert.False(t, isLoaded)
 	assert.ErrorIs(t, replica.Apply(c.chunks[1]), shard.ErrNotLoaded)
-	assert.ErrorIs(t, replica.LoadManifest(t.Context(), c.getLatest().collection, c.getLatest().manifest), shard.ErrNotLoaded)
+	assert.ErrorIs(
+		t,
+		replica.LoadManifest(t.Context(), c.getLatest().collection, c.getLatest().manifest),
+		shard.ErrNotLoaded,
+	)
 }
 
 func TestFailedOpenCanBeRetried(t *testing.T) {
@@ -288,19 +306,36 @@ func TestWaitForSequenceEndsOnApplyCancellationAndClose(t *testing.T) {
 
 func TestRangeSearchReturnsOnlyRowsInItsBounds(t *testing.T) {
 	c, replica := newFlushedCluster(t)
-	search := &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Exact: true, Vectors: column.Cast[byte](makeVector(1))}
+	search := &seguepb.Search{
+		FieldId: vectorFieldID,
+		Metric:  seguepb.Metric_METRIC_L2,
+		Exact:   true,
+		Vectors: column.Cast[byte](makeVector(1)),
+	}
 	views := []*shard.View{acquireView(t, replica)}
 	all := c.executeRead(views, "", &seguepb.ReadRequest{Limit: 1000, Search: search}).GetDistances()
 	search.MinDistance, search.MaxDistance = &all[10], &all[100]
 	expected := all[slices.Index(all, all[10]):slices.Index(all, all[100])]
-	assert.Equal(t, expected, c.executeRead(views, "", &seguepb.ReadRequest{Limit: 1000, Search: search}).GetDistances())
+	assert.Equal(
+		t,
+		expected,
+		c.executeRead(views, "", &seguepb.ReadRequest{Limit: 1000, Search: search}).GetDistances(),
+	)
 }
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	_, replica := newFlushedCluster(t)
 	views := []*shard.View{acquireView(t, replica)}
 	makeRequest := func() *seguepb.ReadRequest {
-		return &seguepb.ReadRequest{RequestId: 7, Limit: 3, Search: &seguepb.Search{FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(1))}}
+		return &seguepb.ReadRequest{
+			RequestId: 7,
+			Limit:     3,
+			Search: &seguepb.Search{
+				FieldId: vectorFieldID,
+				Metric:  seguepb.Metric_METRIC_L2,
+				Vectors: column.Cast[byte](makeVector(1)),
+			},
+		}
 	}
 	for expected, modify := range map[string]func(*seguepb.ReadRequest){
 		"not a vector field":        func(r *seguepb.ReadRequest) { r.Search.FieldId = labelFieldID },
@@ -323,8 +358,16 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		assert.EqualValues(t, 7, response.GetRequestId())
 		assert.Empty(t, response.GetRanges())
 	}
-	assert.Contains(t, executor.Execute(t.Context(), append(views, views...), makeRequest()).GetErrorMessage(), "overlaps")
+	assert.Contains(
+		t,
+		executor.Execute(t.Context(), append(views, views...), makeRequest()).GetErrorMessage(),
+		"overlaps",
+	)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	assert.Equal(t, seguepb.ReadError_READ_ERROR_UNAVAILABLE, executor.Execute(cancelled, views, makeRequest()).GetError())
+	assert.Equal(
+		t,
+		seguepb.ReadError_READ_ERROR_UNAVAILABLE,
+		executor.Execute(cancelled, views, makeRequest()).GetError(),
+	)
 }

@@ -58,7 +58,12 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 		return nil, err
 	}
 	if uint64(reader.RowCount()) != metadata.GetRowCount() || reader.RowCount() >= math.MaxInt32 {
-		return nil, format.NewCorruptError(format.KindSegment, "the files have %d rows, the manifest states %d", reader.RowCount(), metadata.GetRowCount())
+		return nil, format.NewCorruptError(
+			format.KindSegment,
+			"the files have %d rows, the manifest states %d",
+			reader.RowCount(),
+			metadata.GetRowCount(),
+		)
 	}
 	columns := schema.NewBatch(l.config.Schema)
 	result := &openSegment{metadata: metadata, reader: reader}
@@ -95,8 +100,15 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 func (s *openSegment) readColumn(layout column.Column) (column.Column, error) {
 	values, err := s.reader.ReadColumnInto(s.scratch, layout.FieldID)
 	if err == nil && (values.Width != layout.Width || values.Len() != s.reader.RowCount()) {
-		err = format.NewCorruptError(format.KindSegment, "field %d has %d rows of width %d, expected %d rows of width %d",
-			layout.FieldID, values.Len(), values.Width, s.reader.RowCount(), layout.Width)
+		err = format.NewCorruptError(
+			format.KindSegment,
+			"field %d has %d rows of width %d, expected %d rows of width %d",
+			layout.FieldID,
+			values.Len(),
+			values.Width,
+			s.reader.RowCount(),
+			layout.Width,
+		)
 	}
 	return values, err
 }
@@ -113,7 +125,12 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 		return err
 	}
 	if index.RowCount() != target.reader.RowCount() {
-		return format.NewCorruptError(format.KindIndex, "the file has %d rows, its segment has %d", index.RowCount(), target.reader.RowCount())
+		return format.NewCorruptError(
+			format.KindIndex,
+			"the file has %d rows, its segment has %d",
+			index.RowCount(),
+			target.reader.RowCount(),
+		)
 	}
 	columnIndex := filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())
 	source := &target.Vectors[columnIndex]
@@ -130,7 +147,11 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 }
 
 // forEachCoveredRow visits the rows that tombstones cover. Positions are read for this pass only.
-func (s *openSegment) forEachCoveredRow(ctx context.Context, tombstones *keyindex.Tombstones, visit func(row uint32)) error {
+func (s *openSegment) forEachCoveredRow(
+	ctx context.Context,
+	tombstones *keyindex.Tombstones,
+	visit func(row uint32),
+) error {
 	positions, err := s.ReadPositions()
 	if err != nil {
 		return err

@@ -34,7 +34,10 @@ func flipMappedBit(t *testing.T, target *byte) {
 func TestReadFailsIfAValueOfItsRowsHasChangedSilently(t *testing.T) {
 	const rowCount, row = 2000, 1001
 	search := &seguepb.Search{
-		FieldId: vectorFieldID, Metric: seguepb.Metric_METRIC_L2, Vectors: column.Cast[byte](makeVector(0)), Exact: true,
+		FieldId: vectorFieldID,
+		Metric:  seguepb.Metric_METRIC_L2,
+		Vectors: column.Cast[byte](makeVector(0)),
+		Exact:   true,
 	}
 	for _, version := range []format.Version{1, 2} {
 		// The key and the label are returned, the serial is filtered on, and the vector is scored.

@@ -61,7 +61,10 @@ func (l *loader) applyTombstones(ctx context.Context, segments []liveSegment, ap
 // markCoveredRows replaces the deletes of segment before it changes those of the current state.
 func (l *loader) markCoveredRows(ctx context.Context, segment *liveSegment, tombstones *keyindex.Tombstones) error {
 	isShared := l.previous != nil &&
-		slices.ContainsFunc(l.previous.segments, func(other liveSegment) bool { return other.deletes == segment.deletes })
+		slices.ContainsFunc(
+			l.previous.segments,
+			func(other liveSegment) bool { return other.deletes == segment.deletes },
+		)
 	return segment.forEachCoveredRow(ctx, tombstones, func(row uint32) {
 		if segment.deletes.isMarked(row) {
 			return

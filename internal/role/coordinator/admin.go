@@ -17,7 +17,10 @@ import (
 const operatorCallTimeout = 20 * time.Second
 
 // callOperator runs action once the scheduler has settled, and returns the status afterwards.
-func (c *coordinator) callOperator(ctx context.Context, action func(context.Context, *term) error) (*seguepb.ClusterStatus, error) {
+func (c *coordinator) callOperator(
+	ctx context.Context,
+	action func(context.Context, *term) error,
+) (*seguepb.ClusterStatus, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.ClusterStatus, error) {
 		if err := t.scheduler.waitUntilSettled(ctx); err != nil {
 			return nil, err
@@ -46,17 +49,29 @@ func (c *coordinator) GetStatus(ctx context.Context, _ *seguepb.GetStatusRequest
 }
 
 // FinalizeUpgrade implements seguepb.AdminServer.
-func (c *coordinator) FinalizeUpgrade(ctx context.Context, request *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(ctx, func(ctx context.Context, t *term) error { return t.upgrader.finalizeUpgrade(ctx, request.GetDryRun()) })
+func (c *coordinator) FinalizeUpgrade(
+	ctx context.Context,
+	request *seguepb.FinalizeUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(
+		ctx,
+		func(ctx context.Context, t *term) error { return t.upgrader.finalizeUpgrade(ctx, request.GetDryRun()) },
+	)
 }
 
 // CancelUpgrade implements seguepb.AdminServer.
-func (c *coordinator) CancelUpgrade(ctx context.Context, _ *seguepb.CancelUpgradeRequest) (*seguepb.ClusterStatus, error) {
+func (c *coordinator) CancelUpgrade(
+	ctx context.Context,
+	_ *seguepb.CancelUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
 	return c.callOperator(ctx, func(ctx context.Context, t *term) error { return t.upgrader.cancelUpgrade(ctx) })
 }
 
 // DrainNodes implements seguepb.AdminServer.
-func (c *coordinator) DrainNodes(ctx context.Context, request *seguepb.DrainNodesRequest) (*seguepb.ClusterStatus, error) {
+func (c *coordinator) DrainNodes(
+	ctx context.Context,
+	request *seguepb.DrainNodesRequest,
+) (*seguepb.ClusterStatus, error) {
 	if len(request.GetNodeIds()) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "node_ids is empty")
 	}
@@ -69,7 +84,10 @@ func (c *coordinator) DrainNodes(ctx context.Context, request *seguepb.DrainNode
 }
 
 // SetConversion implements seguepb.AdminServer.
-func (c *coordinator) SetConversion(ctx context.Context, request *seguepb.SetConversionRequest) (*seguepb.ClusterStatus, error) {
+func (c *coordinator) SetConversion(
+	ctx context.Context,
+	request *seguepb.SetConversionRequest,
+) (*seguepb.ClusterStatus, error) {
 	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
 		cluster, err := c.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 			if request.Paused != nil {
@@ -93,7 +111,10 @@ func getSnapshotTarget(request *seguepb.SnapshotRequest) callTarget {
 }
 
 // CreateSnapshot implements seguepb.AdminServer.
-func (c *coordinator) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (c *coordinator) CreateSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
 		// The creation waits for a flush, so only its admission holds the slot.
 		target := getSnapshotTarget(request)
@@ -111,7 +132,10 @@ func (c *coordinator) CreateSnapshot(ctx context.Context, request *seguepb.Snaps
 }
 
 // ListSnapshots implements seguepb.AdminServer.
-func (c *coordinator) ListSnapshots(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (c *coordinator) ListSnapshots(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.SnapshotList, error) {
 		if err := t.editor.verifyEpoch(ctx); err != nil {
 			return nil, err
@@ -121,7 +145,10 @@ func (c *coordinator) ListSnapshots(ctx context.Context, request *seguepb.Snapsh
 }
 
 // DropSnapshot implements seguepb.AdminServer.
-func (c *coordinator) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (c *coordinator) DropSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (list *seguepb.SnapshotList, err error) {
 		target := getSnapshotTarget(request)
 		err = t.editor.runCall(ctx, target, func(ctx context.Context) (err error) {
@@ -138,7 +165,10 @@ func (c *coordinator) DropSnapshot(ctx context.Context, request *seguepb.Snapsho
 }
 
 // RestoreSnapshot implements seguepb.AdminServer. It returns once the new collection is served.
-func (c *coordinator) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (c *coordinator) RestoreSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	if err := validateName("collection", request.GetCollectionName()); err != nil {
 		return nil, err
 	}

@@ -51,14 +51,20 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 	for _, id := range s.nodeIDs {
 		if node := s.nodes[id]; node.drain.granted || node.drain.operatorRequested || node.isLeaving {
 			next.Drains = append(next.Drains, &seguepb.DrainRecord{
-				Registration: node.registration, OperatorRequested: node.drain.operatorRequested, Permitted: node.drain.granted,
+				Registration:          node.registration,
+				OperatorRequested:     node.drain.operatorRequested,
+				Permitted:             node.drain.granted,
 				DecommissionRequested: node.isLeaving,
 			})
 		}
 	}
 	next.WithdrawnPermitIds = slices.Sorted(maps.Keys(s.withdrawnPermits))
 	if s.assignment != nil && slices.Equal(next.GetLogOwners(), s.assignment.GetLogOwners()) &&
-		slices.EqualFunc(next.GetDrains(), s.assignment.GetDrains(), func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) }) &&
+		slices.EqualFunc(
+			next.GetDrains(),
+			s.assignment.GetDrains(),
+			func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) },
+		) &&
 		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
 		next.GetHasLostQueryNode() == s.assignment.GetHasLostQueryNode() &&
 		next.GetHasQueryPeer() == s.assignment.GetHasQueryPeer() &&
@@ -120,7 +126,12 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	for _, record := range stored.GetDrains() {
 		if s.nodes[record.GetRegistration().GetId()] == nil {
 			node := newNodeState(record.GetRegistration(), now)
-			node.drain = drainState{operatorRequested: record.GetOperatorRequested(), granted: record.GetPermitted(), grantTime: now, grantRevision: 1}
+			node.drain = drainState{
+				operatorRequested: record.GetOperatorRequested(),
+				granted:           record.GetPermitted(),
+				grantTime:         now,
+				grantRevision:     1,
+			}
 			node.isLeaving = record.GetDecommissionRequested()
 			s.addNodeLocked(node)
 		}

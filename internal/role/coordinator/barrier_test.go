@@ -41,11 +41,15 @@ func TestNameChangeReturnsAfterABarrierOnEveryLogAlsoIfItIsRepeated(t *testing.T
 		require.Equal(c, allLogsTwice, c.takeBarrierLogs(), "each creation has one barrier")
 		setAlias := func(collectionID uint64) func() codes.Code {
 			return func() codes.Code {
-				return getCode(current.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: collectionID}))
+				return getCode(
+					current.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: collectionID}),
+				)
 			}
 		}
 		rename := func() codes.Code {
-			return getCode(current.AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: first, NewName: "third"}))
+			return getCode(
+				current.AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: first, NewName: "third"}),
+			)
 		}
 		for index, step := range []struct {
 			change   func() codes.Code

@@ -46,7 +46,8 @@ func TestLeaderStoresTheCollectionRevisionsInEtcd(t *testing.T) {
 			require.Equal(c, map[uint64]uint64{items: revision}, progress.GetCollectionRevisions())
 		}
 		requireCurrentRevision()
-		_, err := c.getLeader().AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: items, ReplicaCount: 1})
+		_, err := c.getLeader().
+			AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: items, ReplicaCount: 1})
 		require.NoError(c, err)
 		requireCurrentRevision()
 		c.runLocked(func() { clear(c.values) })

@@ -119,7 +119,10 @@ func TestResendWhoseEffectIsPresentSucceedsAndNamesTheEarlierCall(t *testing.T) 
 		items := c.createCollection("items", 1)
 		c.requireEqualCall(codes.OK, c.newAlterCall(items, "", "released"), 7)
 		c.requireAttempt(codes.OK, c.newAlterCall(items, "other", ""))
-		code, equalIDs := c.sendIdentified(c.newAlterCall(items, "", "released"), precondition.Call{ID: 8, RequestHash: 1})
+		code, equalIDs := c.sendIdentified(
+			c.newAlterCall(items, "", "released"),
+			precondition.Call{ID: 8, RequestHash: 1},
+		)
 		require.Equal(c, codes.OK, code)
 		require.Equal(c, []uint64{7}, equalIDs)
 	})

@@ -25,8 +25,10 @@ const (
 var errRepetitionOvertaken = status.Error(codes.Unknown,
 	"an interrupted attempt of this call may have been applied and then replaced by another call")
 
-var errStalledCallOvertaken = status.Error(codes.Aborted,
-	"the request has stalled on its way to the proxy, and a later call on its name or a new leader may have overtaken it")
+var errStalledCallOvertaken = status.Error(
+	codes.Aborted,
+	"the request has stalled on its way to the proxy, and a later call on its name or a new leader may have overtaken it",
+)
 
 // editToken orders a catalog call. Its times are those of the callOrder with its nonce.
 type editToken struct {
@@ -43,7 +45,14 @@ func (t editToken) String() string {
 
 // parseEditToken returns the zero token for the placeholder and for any other malformed text.
 func parseEditToken(text string) (t editToken) {
-	if _, err := fmt.Sscanf(text, "%d.%d.%d.%d", &t.nonce, &t.startTime, &t.issueTime, &t.directoryRevision); err != nil {
+	if _, err := fmt.Sscanf(
+		text,
+		"%d.%d.%d.%d",
+		&t.nonce,
+		&t.startTime,
+		&t.issueTime,
+		&t.directoryRevision,
+	); err != nil {
 		return editToken{}
 	}
 	return t

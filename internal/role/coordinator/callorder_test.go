@@ -200,7 +200,12 @@ func TestAlterationNeedsTheRevisionAndTheNameThatTheProxyHasChecked(t *testing.T
 			state    string
 			expected codes.Code
 		}{{"L2", codes.OK}, {"L2", codes.OK}, {"IP", codes.Aborted}, {"", codes.Aborted}} {
-			c.requireAttempt(step.expected, c.newAlterCall(items, "", step.state), precondition.RecordRevisionKey, revision)
+			c.requireAttempt(
+				step.expected,
+				c.newAlterCall(items, "", step.state),
+				precondition.RecordRevisionKey,
+				revision,
+			)
 		}
 		require.Equal(c, "L2", string(mirror.GetCollection(items).GetAttributes()["state"]))
 		c.requireAttempt(codes.OK, c.newAlterCall(items, "first", ""), precondition.CollectionNameKey, "items")

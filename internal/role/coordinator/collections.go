@@ -41,7 +41,11 @@ func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *
 	}
 	sent := s.assignment.GetManifest()
 	if manifest != s.manifest || sent == nil {
-		sent = &seguepb.Manifest{Header: manifest.GetHeader(), Contents: manifest.GetContents(), Sealed: manifest.GetSealed()}
+		sent = &seguepb.Manifest{
+			Header:   manifest.GetHeader(),
+			Contents: manifest.GetContents(),
+			Sealed:   manifest.GetSealed(),
+		}
 		s.manifest, s.sizeBytes, s.versions = manifest, measureShard(s.shard, manifest), placement.VersionSet{}
 		s.versions.AddContents(manifest.GetContents())
 	}
@@ -148,7 +152,10 @@ func (c *collectionState) setRecord(record *seguepb.CollectionRecord, now time.T
 	}
 	c.record, c.shards = record, nil
 	for _, shard := range record.GetShards() {
-		state := cmp.Or(previous[shard.GetId()], &shardState{key: placement.ShardKey{CollectionID: record.GetId(), ShardID: shard.GetId()}})
+		state := cmp.Or(
+			previous[shard.GetId()],
+			&shardState{key: placement.ShardKey{CollectionID: record.GetId(), ShardID: shard.GetId()}},
+		)
 		state.shard = shard
 		c.shards = append(c.shards, state)
 		delete(previous, shard.GetId())
@@ -187,10 +194,14 @@ func (s *scheduler) updateLogShardsLocked() {
 		}
 	}
 	for log, shards := range shardsByLog {
-		if state := &s.logs[log]; !slices.EqualFunc(shards, state.shards, func(left, right *seguepb.ShardLogState) bool {
-			return left.GetCollectionId() == right.GetCollectionId() && left.GetShardId() == right.GetShardId() &&
-				left.GetFlushSequence() == right.GetFlushSequence()
-		}) {
+		if state := &s.logs[log]; !slices.EqualFunc(
+			shards,
+			state.shards,
+			func(left, right *seguepb.ShardLogState) bool {
+				return left.GetCollectionId() == right.GetCollectionId() && left.GetShardId() == right.GetShardId() &&
+					left.GetFlushSequence() == right.GetFlushSequence()
+			},
+		) {
 			state.shards, state.ownerAssignment = shards, nil
 		}
 	}

@@ -28,7 +28,8 @@ func TestServedCollectionOfAFailedCreationIsNotPurgedAfterTheLossOfItsName(t *te
 				var putCount atomic.Int32
 				c.runLocked(func() { bucket = c.nodes[c.leaderID].bucket })
 				bucket.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-					if request.Method == "PUT" && request.Key == catalog.FormatCollectionKey(items) && putCount.Add(1) > 1 {
+					if request.Method == "PUT" && request.Key == catalog.FormatCollectionKey(items) &&
+						putCount.Add(1) > 1 {
 						return objstore.ErrRejected
 					}
 					return apply()
@@ -45,7 +46,11 @@ func TestServedCollectionOfAFailedCreationIsNotPurgedAfterTheLossOfItsName(t *te
 				time.Sleep(time.Minute)
 				mirror := c.getTerm().mirror
 				require.NoError(c, mirror.ReconcileDirectory(c.ctx))
-				require.Equal(c, []catalog.DroppedCollection{{ID: items}}, catalog.ListDroppedCollections(mirror.GetDirectory()))
+				require.Equal(
+					c,
+					[]catalog.DroppedCollection{{ID: items}},
+					catalog.ListDroppedCollections(mirror.GetDirectory()),
+				)
 				require.False(c, mirror.IsCreationInterrupted(mirror.GetDirectory(), items))
 			})
 		})

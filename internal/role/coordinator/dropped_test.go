@@ -24,7 +24,9 @@ func (c *testCluster) dropCollection(name string) codes.Code {
 }
 
 func (c *testCluster) undropCollection(collectionID uint64, name string) codes.Code {
-	return getCode(c.getLeader().UndropCollection(c.ctx, &seguepb.UndropCollectionRequest{CollectionId: collectionID, Name: name}))
+	return getCode(
+		c.getLeader().UndropCollection(c.ctx, &seguepb.UndropCollectionRequest{CollectionId: collectionID, Name: name}),
+	)
 }
 
 func (c *testCluster) purgeCollection(collectionID uint64) codes.Code {
@@ -71,9 +73,23 @@ func TestDroppedCollectionHasNoRouteAndNoReplicaButIsFlushed(t *testing.T) {
 
 		reservedName := catalog.FormatReservedName(items, "items")
 		require.Equal(c, codes.NotFound, c.dropCollection(reservedName))
-		require.Equal(c, codes.InvalidArgument, getCode(leader.CreateCollection(c.ctx, newCreateRequest(reservedName, 1))))
-		require.Equal(c, codes.NotFound, getCode(leader.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: items})))
-		require.Equal(c, codes.NotFound, getCode(leader.AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: items, NewName: "other"})))
+		require.Equal(
+			c,
+			codes.InvalidArgument,
+			getCode(leader.CreateCollection(c.ctx, newCreateRequest(reservedName, 1))),
+		)
+		require.Equal(
+			c,
+			codes.NotFound,
+			getCode(leader.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "live", CollectionId: items})),
+		)
+		require.Equal(
+			c,
+			codes.NotFound,
+			getCode(
+				leader.AlterCollection(c.ctx, &seguepb.AlterCollectionRequest{CollectionId: items, NewName: "other"}),
+			),
+		)
 		dropped := c.getTerm().editor.listDropped().GetCollections()[0]
 		require.Equal(c, (24 * time.Hour).Milliseconds(), dropped.GetPurgeUnixMs()-dropped.GetDroppedUnixMs())
 	})
@@ -183,7 +199,10 @@ func TestCopyOfAnUnlistedCollectionIsDeletedAfterTheDropRetention(t *testing.T) 
 			return nil
 		})
 		require.NoError(c, err)
-		require.NoError(c, objstore.Create(c.ctx, c.store, catalog.FormatDataKey(1, "1-a", "rows"), []byte("rows"), nil))
+		require.NoError(
+			c,
+			objstore.Create(c.ctx, c.store, catalog.FormatDataKey(1, "1-a", "rows"), []byte("rows"), nil),
+		)
 		require.NoError(c, mirror.ReconcileDirectory(c.ctx))
 		require.NoError(c, mirror.QuarantineUnlistedCollections(c.ctx))
 		for _, step := range []struct {

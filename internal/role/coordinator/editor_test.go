@@ -28,7 +28,11 @@ func TestCreateCollection(t *testing.T) {
 		for _, shard := range record.GetShards() {
 			require.Equal(c, end, shard.GetRange().GetStart())
 			end = shard.GetRange().GetEnd()
-			require.EqualValues(c, 7, c.getTerm().mirror.GetManifest(first, shard.GetId()).GetContents().GetFlushSequence())
+			require.EqualValues(
+				c,
+				7,
+				c.getTerm().mirror.GetManifest(first, shard.GetId()).GetContents().GetFlushSequence(),
+			)
 		}
 		require.EqualValues(c, schema.HashSpace, end)
 		require.Len(c, c.getTerm().mirror.GetCollection(c.createCollection("default", 0)).GetShards(), 1)
@@ -92,14 +96,26 @@ func TestAlterCollectionAndAliases(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Len(c, getRouting().GetCollections()[0].GetShards()[0].GetAddresses(), 3)
 
-		require.Equal(c, codes.InvalidArgument, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "current"})))
+		require.Equal(
+			c,
+			codes.InvalidArgument,
+			getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "current"})),
+		)
 		_, err := leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})
 		require.ErrorContains(c, err, `has the aliases ["current"]`)
 		require.Len(c, getRouting().GetCollections(), 2)
 		require.Equal(c, codes.OK, getCode(leader.SetAlias(c.ctx, &seguepb.SetAliasRequest{Alias: "current"})))
-		require.Equal(c, codes.OK, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})))
+		require.Equal(
+			c,
+			codes.OK,
+			getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})),
+		)
 		require.Len(c, getRouting().GetCollections(), 1)
-		require.Equal(c, codes.NotFound, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})))
+		require.Equal(
+			c,
+			codes.NotFound,
+			getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "second"})),
+		)
 	})
 }
 
@@ -109,15 +125,17 @@ func TestCatalogChangesSurviveLostResponses(t *testing.T) {
 		leader := c.getLeader()
 		requestCount := 0
 		c.runLocked(func() {
-			c.nodes[c.leaderID].bucket.SetInterceptor(func(_ context.Context, _ objstore.Request, apply func() error) error {
-				err := apply()
-				c.runLocked(func() {
-					if requestCount++; requestCount%2 == 1 {
-						err = errOutage
-					}
-				})
-				return err
-			})
+			c.nodes[c.leaderID].bucket.SetInterceptor(
+				func(_ context.Context, _ objstore.Request, apply func() error) error {
+					err := apply()
+					c.runLocked(func() {
+						if requestCount++; requestCount%2 == 1 {
+							err = errOutage
+						}
+					})
+					return err
+				},
+			)
 		})
 		collectionID := c.createCollection("items", 3)
 		require.Equal(c, codes.OK, getCode(leader.DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})))

@@ -15,7 +15,8 @@ var _ state.Host = (*scheduler)(nil)
 func (s *scheduler) listMembersLocked() []*nodeState {
 	members := make(map[string]*nodeState, len(s.nodes))
 	for id, node := range s.nodes {
-		if node.live || node.registration.GetIncarnation() == s.registrations[id].GetIncarnation() && s.registrations[id] != nil {
+		if node.live ||
+			node.registration.GetIncarnation() == s.registrations[id].GetIncarnation() && s.registrations[id] != nil {
 			members[id] = node
 		}
 	}
@@ -38,7 +39,10 @@ func (s *scheduler) ListNodes() []state.Node {
 	var nodes []state.Node
 	for _, node := range s.listMembersLocked() {
 		nodes = append(nodes, state.Node{
-			Registration: node.registration, Report: node.report, ReportTime: node.reportTime, Draining: node.drain.granted,
+			Registration:  node.registration,
+			Report:        node.report,
+			ReportTime:    node.reportTime,
+			Draining:      node.drain.granted,
 			IsUnreachable: node.port.isUnreachable(),
 		})
 	}
@@ -66,7 +70,8 @@ func (s *scheduler) HasCompletePins() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, registration := range s.registrations {
-		if node := s.nodes[id]; slices.Contains(registration.GetCapabilities(), placement.CapabilityQuery) && (node == nil || node.report == nil) {
+		if node := s.nodes[id]; slices.Contains(registration.GetCapabilities(), placement.CapabilityQuery) &&
+			(node == nil || node.report == nil) {
 			return false
 		}
 	}

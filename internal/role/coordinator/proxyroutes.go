@@ -61,7 +61,8 @@ func (s *scheduler) listMissingAddressesLocked(proxy *nodeState) []string {
 func (s *scheduler) findUnreportedProxyLocked() string {
 	for _, registration := range s.registrationList {
 		proxy := s.nodes[registration.GetId()]
-		if registration.GetGateChecked() && slices.Contains(registration.GetCapabilities(), placement.CapabilityProxy) &&
+		if registration.GetGateChecked() &&
+			slices.Contains(registration.GetCapabilities(), placement.CapabilityProxy) &&
 			(proxy == nil || proxy.report == nil && !proxy.drain.granted) {
 			return registration.GetId()
 		}

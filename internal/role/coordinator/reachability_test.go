@@ -85,7 +85,9 @@ func TestRestartedLogNodeCountsOnlyAfterTheProxiesHaveReachedIt(t *testing.T) {
 		c.stopNode("log-1")
 		c.requestDrain("log-0")
 		time.Sleep(time.Second)
-		c.runLocked(func() { c.nodes["proxy-1"].unconfirmedAddresses, c.nodes["proxy-1"].paused = []string{"log-1"}, true })
+		c.runLocked(
+			func() { c.nodes["proxy-1"].unconfirmedAddresses, c.nodes["proxy-1"].paused = []string{"log-1"}, true },
+		)
 		c.startNode("log-1", 1, node.CapabilityLog)
 		time.Sleep(2 * time.Second)
 		c.runLocked(func() { c.nodes["proxy-1"].paused = false })
@@ -154,10 +156,12 @@ func TestLeaderMayBeSupersededBeforeAClaimCanSucceed(t *testing.T) {
 		leaderID, standbyID := c.getCoordinatorIDs()
 		c.runLocked(func() {
 			c.nodes[standbyID].paused = true
-			c.nodes[leaderID].bucket.SetInterceptor(func(ctx context.Context, _ objstore.Request, _ func() error) error {
-				<-ctx.Done()
-				return ctx.Err()
-			})
+			c.nodes[leaderID].bucket.SetInterceptor(
+				func(ctx context.Context, _ objstore.Request, _ func() error) error {
+					<-ctx.Done()
+					return ctx.Err()
+				},
+			)
 		})
 		time.Sleep(4100 * time.Millisecond)
 		require.True(c, c.getDirective("log-0").GetMayBeSuperseded())

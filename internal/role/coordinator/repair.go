@@ -34,7 +34,10 @@ func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest
 		if err != nil {
 			return nil, err
 		}
-		t.visitLogs(result, func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, plan.Remaining) })
+		t.visitLogs(
+			result,
+			func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, plan.Remaining) },
+		)
 		if t.mirror.GetLossMarkSwapCount() != lossMarkSwapCount {
 			t.editor.finishLossMarks(ctx, result)
 		}

@@ -43,7 +43,12 @@ func TestUnreachableWorkerDoesNotCountTowardsAPermit(t *testing.T) {
 
 func TestFinalizeAcceptsASingleStandaloneNodeWithANewID(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
-		capabilities := []string{node.CapabilityCoordinate, node.CapabilityQuery, node.CapabilityLog, node.CapabilityProxy}
+		capabilities := []string{
+			node.CapabilityCoordinate,
+			node.CapabilityQuery,
+			node.CapabilityLog,
+			node.CapabilityProxy,
+		}
 		c.startNode("standalone-0", 1, capabilities...)
 		c.createCollection("items", 1)
 		time.Sleep(time.Second)

@@ -11,7 +11,9 @@ func TestPermitThatSaturatesAReplicaWaitsForALowerLoadOrTheRestartTimeout(t *tes
 	for laterUsedCores, expectedDelay := range map[float32]time.Duration{4: 2 * time.Second, 7: 62 * time.Second} {
 		runSimulation(t, Config{}, func(c *testCluster) {
 			setUsedCores := func(usedCores float32) {
-				c.runLocked(func() { c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores = usedCores, usedCores })
+				c.runLocked(
+					func() { c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores = usedCores, usedCores },
+				)
 			}
 			c.startNodes(1, 2)
 			c.createCollection("items", 1)

@@ -22,12 +22,21 @@ func BenchmarkPass(b *testing.B) {
 	mirror, err := catalog.LoadMirror(b.Context(), catalog.New(objstore.NewMemory()), 1)
 	require.NoError(b, err)
 	config := Config{ReplicaCount: 4}.withDefaults()
-	s := newScheduler(config, slog.New(slog.DiscardHandler), "leader", mirror, &seguepb.ClusterRecord{Gate: gate.New(2), LogCount: 16})
+	s := newScheduler(
+		config,
+		slog.New(slog.DiscardHandler),
+		"leader",
+		mirror,
+		&seguepb.ClusterRecord{Gate: gate.New(2), LogCount: 16},
+	)
 	editor := newCatalogEditor(mirror, s, nil)
 	for index := range uint64(1000) {
 		creation, err := mirror.BeginCreation(b.Context())
 		require.NoError(b, err)
-		require.NoError(b, editor.writeCollection(b.Context(), creation, newCreateRequest(fmt.Sprint("collection-", index), 4), nil))
+		require.NoError(
+			b,
+			editor.writeCollection(b.Context(), creation, newCreateRequest(fmt.Sprint("collection-", index), 4), nil),
+		)
 	}
 	for capability, count := range map[string]int{node.CapabilityQuery: 1000, node.CapabilityProxy: 16, node.CapabilityLog: 16} {
 		for index := range count {

@@ -67,7 +67,11 @@ func TestPermitWaitsForProxiesToApplyTheRouting(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.False(c, c.getDirective("query-0").GetDrainPermitted())
 		require.Contains(c, c.getDirective("query-0").GetDrainBlocker(), "proxy")
-		require.Equal(c, []string{"query-1"}, c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()[0].GetAddresses())
+		require.Equal(
+			c,
+			[]string{"query-1"},
+			c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()[0].GetAddresses(),
+		)
 		time.Sleep(handoverTimeout)
 		require.True(c, c.getDirective("query-0").GetDrainPermitted(), "the wait is bounded")
 	})
@@ -88,7 +92,10 @@ func TestPermitBelongsToOneProcessAndSurvivesTheLeader(t *testing.T) {
 
 		c.stopNode("query-0")
 		c.startNode("query-0", 2, node.CapabilityQuery)
-		c.waitUntil("query-1 may stop", func() bool { c.requireRoutable(); return c.getDirective("query-1").GetDrainPermitted() })
+		c.waitUntil(
+			"query-1 may stop",
+			func() bool { c.requireRoutable(); return c.getDirective("query-1").GetDrainPermitted() },
+		)
 		require.False(c, c.getDirective("query-0").GetDrainPermitted())
 
 		_, err = c.getLeader().DrainNodes(c.ctx, &seguepb.DrainNodesRequest{NodeIds: []string{"query-1"}, Cancel: true})
@@ -105,19 +112,26 @@ func TestPermitBelongsToOneProcessAndSurvivesTheLeader(t *testing.T) {
 func TestNodeThatDoesNotReturnLosesItsReplicas(t *testing.T) {
 	for name, timeout := range map[string]time.Duration{"crash": 5 * time.Second, "drain": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			runSimulation(t, Config{CrashGracePeriod: 5 * time.Second, RestartTimeout: 20 * time.Second}, func(c *testCluster) {
-				c.startNodes(1, 3)
-				key := placement.ShardKey{CollectionID: c.createCollection("items", 1)}
-				if name == "drain" {
-					c.requestDrain("query-0")
-					c.waitUntil("query-0 may stop", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
-				}
-				c.stopNode("query-0")
-				c.requireRoutableFor(timeout - time.Second)
-				require.Equal(c, []string{"query-1"}, c.listHolders()[key])
-				c.requireRoutableFor(3 * time.Second)
-				require.Equal(c, []string{"query-1", "query-2"}, c.listHolders()[key])
-			})
+			runSimulation(
+				t,
+				Config{CrashGracePeriod: 5 * time.Second, RestartTimeout: 20 * time.Second},
+				func(c *testCluster) {
+					c.startNodes(1, 3)
+					key := placement.ShardKey{CollectionID: c.createCollection("items", 1)}
+					if name == "drain" {
+						c.requestDrain("query-0")
+						c.waitUntil(
+							"query-0 may stop",
+							func() bool { return c.getDirective("query-0").GetDrainPermitted() },
+						)
+					}
+					c.stopNode("query-0")
+					c.requireRoutableFor(timeout - time.Second)
+					require.Equal(c, []string{"query-1"}, c.listHolders()[key])
+					c.requireRoutableFor(3 * time.Second)
+					require.Equal(c, []string{"query-1", "query-2"}, c.listHolders()[key])
+				},
+			)
 		})
 	}
 }
@@ -175,7 +189,9 @@ func TestOutageSuspendsPermitsAndLogMoves(t *testing.T) {
 				setOutage := func(down bool) {
 					c.runLocked(func() {
 						if c.etcdDown = down && name == "etcd"; down && name == "bucket" {
-							c.nodes[c.leaderID].bucket.SetInterceptor(func(context.Context, objstore.Request, func() error) error { return errOutage })
+							c.nodes[c.leaderID].bucket.SetInterceptor(
+								func(context.Context, objstore.Request, func() error) error { return errOutage },
+							)
 						} else {
 							c.nodes[c.leaderID].bucket.SetInterceptor(nil)
 						}
@@ -272,7 +288,12 @@ func TestSplitRoutesToTheParentUntilItsChildrenServe(t *testing.T) {
 					{Id: 2, Range: &seguepb.HashRange{Start: schema.HashSpace / 2, End: schema.HashSpace}},
 				}
 				for _, child := range children {
-					_, err := mirror.UpdateManifest(c.ctx, collectionID, child.GetId(), func(*seguepb.Manifest) error { return nil })
+					_, err := mirror.UpdateManifest(
+						c.ctx,
+						collectionID,
+						child.GetId(),
+						func(*seguepb.Manifest) error { return nil },
+					)
 					require.NoError(c, err)
 				}
 				_, err := mirror.UpdateCollection(c.ctx, collectionID, func(record *seguepb.CollectionRecord) error {
@@ -281,14 +302,23 @@ func TestSplitRoutesToTheParentUntilItsChildrenServe(t *testing.T) {
 				})
 				require.NoError(c, err)
 				c.requireRoutableFor(replicaLoadTime / 4)
-				require.Equal(c, parentHolders, c.listHolders()[placement.ShardKey{CollectionID: collectionID, ShardID: 2}])
+				require.Equal(
+					c,
+					parentHolders,
+					c.listHolders()[placement.ShardKey{CollectionID: collectionID, ShardID: 2}],
+				)
 				if leaderCrashes {
 					c.stopNode(c.getLeader().registration.GetId())
 				}
 				c.requireRoutableFor(20 * time.Second)
 				require.Len(c, c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards(), 2)
 				for index := range 4 {
-					require.Len(c, c.getDirective(fmt.Sprint("query-", index)).GetReplicas(), 1, "the children spread out")
+					require.Len(
+						c,
+						c.getDirective(fmt.Sprint("query-", index)).GetReplicas(),
+						1,
+						"the children spread out",
+					)
 				}
 			})
 		})
@@ -327,7 +357,10 @@ func TestRegistrationCountsForPlacementOnlyAfterItsGateCheck(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Len(c, host.ListReplicas(key.CollectionID, key.ShardID), 1)
 
-		host.applyReport(unchecked, &seguepb.NodeReport{Registration: newRegistration("query-1", 1, node.CapabilityQuery), Ready: true})
+		host.applyReport(
+			unchecked,
+			&seguepb.NodeReport{Registration: newRegistration("query-1", 1, node.CapabilityQuery), Ready: true},
+		)
 		time.Sleep(time.Second)
 		require.Len(c, host.ListReplicas(key.CollectionID, key.ShardID), 2)
 	})
@@ -342,7 +375,10 @@ func TestNewLeaderMovesTheLogsOfAnOwnerThatFailedWithItsPredecessor(t *testing.T
 		c.stopNode("log-0")
 		time.Sleep(settlingQuietPeriod + 250*time.Millisecond)
 		require.NotContains(c, c.listLogOwners(), "log-0")
-		require.True(c, slices.ContainsFunc(c.getDirective("log-1").GetLogs(), (*seguepb.LogAssignment).GetPreviousOwnerDown))
+		require.True(
+			c,
+			slices.ContainsFunc(c.getDirective("log-1").GetLogs(), (*seguepb.LogAssignment).GetPreviousOwnerDown),
+		)
 	})
 }
 
@@ -385,7 +421,10 @@ func TestPermitOfABusyNodeWaitsForACopyUntilTheRestartTimeout(t *testing.T) {
 
 				c.stopNode("query-0")
 				c.startNode("query-0", 2, node.CapabilityQuery)
-				c.waitUntil("the copy is dropped", func() bool { return len(c.getDirective("query-2").GetReplicas()) == 0 })
+				c.waitUntil(
+					"the copy is dropped",
+					func() bool { return len(c.getDirective("query-2").GetReplicas()) == 0 },
+				)
 				c.requireRoutable()
 			})
 		})

@@ -19,13 +19,24 @@ func TestMoveByAnEarlierReleaseInvalidatesTheSchemaRevisionUntilTheLeaderStoresO
 			&seguepb.Field{Id: 102, Name: "price", Type: seguepb.DataType_DATA_TYPE_INT64, Nullable: true})
 		change, err := c.getLeader().CreateCollection(c.ctx, request)
 		require.NoError(c, err)
-		firstRevision, isFound := catalog.FindSchemaRevision(current.mirror.GetCollection(change.GetCollectionId()), "items")
+		firstRevision, isFound := catalog.FindSchemaRevision(
+			current.mirror.GetCollection(change.GetCollectionId()),
+			"items",
+		)
 		require.True(c, isFound)
 
 		// This is all that such a leader stores when the name returns to the collection.
-		record, err := current.mirror.UpdateCollection(c.ctx, change.GetCollectionId(), func(record *seguepb.CollectionRecord) error {
-			return catalog.AddPredecessors(record, "items", []*seguepb.CollectionRecord{current.mirror.GetCollection(previousID)})
-		})
+		record, err := current.mirror.UpdateCollection(
+			c.ctx,
+			change.GetCollectionId(),
+			func(record *seguepb.CollectionRecord) error {
+				return catalog.AddPredecessors(
+					record,
+					"items",
+					[]*seguepb.CollectionRecord{current.mirror.GetCollection(previousID)},
+				)
+			},
+		)
 		require.NoError(c, err)
 		_, isFound = catalog.FindSchemaRevision(record, "items")
 		require.False(c, isFound)

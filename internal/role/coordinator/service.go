@@ -65,7 +65,11 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 }
 
 // receiveReports returns when the stream ends.
-func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *session, report *seguepb.NodeReport) (err error) {
+func (t *term) receiveReports(
+	stream seguepb.Coordinator_SyncServer,
+	session *session,
+	report *seguepb.NodeReport,
+) (err error) {
 	var previous *seguepb.NodeReport
 	for ; err == nil; report, err = stream.Recv() {
 		node.DecodeReport(previous, report)
@@ -86,7 +90,11 @@ func (t *term) receiveReports(stream seguepb.Coordinator_SyncServer, session *se
 
 // callLeader runs call with a context that also ends with the term. A failure that the next leader may
 // not have becomes UNAVAILABLE, which callers retry.
-func callLeader[Response any](ctx context.Context, c *coordinator, call func(context.Context, *term) (*Response, error)) (*Response, error) {
+func callLeader[Response any](
+	ctx context.Context,
+	c *coordinator,
+	call func(context.Context, *term) (*Response, error),
+) (*Response, error) {
 	t, err := c.getTerm(ctx)
 	if err != nil {
 		return nil, err
@@ -112,7 +120,11 @@ func callLeader[Response any](ctx context.Context, c *coordinator, call func(con
 func callMaintainer[Request, Response any](ctx context.Context, c *coordinator,
 	method func(maintainer, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
-	return callLeader(ctx, c, func(ctx context.Context, t *term) (*Response, error) { return method(t.maintainer, ctx, request) })
+	return callLeader(
+		ctx,
+		c,
+		func(ctx context.Context, t *term) (*Response, error) { return method(t.maintainer, ctx, request) },
+	)
 }
 
 func callEditor[Request any](ctx context.Context, c *coordinator,
@@ -128,12 +140,18 @@ func callEditor[Request any](ctx context.Context, c *coordinator,
 }
 
 // CreateCollection implements seguepb.CoordinatorServer.
-func (c *coordinator) CreateCollection(ctx context.Context, request *seguepb.CreateCollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *coordinator) CreateCollection(
+	ctx context.Context,
+	request *seguepb.CreateCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return callEditor(ctx, c, (*catalogEditor).createCollection, request)
 }
 
 // AlterCollection implements seguepb.CoordinatorServer.
-func (c *coordinator) AlterCollection(ctx context.Context, request *seguepb.AlterCollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *coordinator) AlterCollection(
+	ctx context.Context,
+	request *seguepb.AlterCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	if count := request.GetReplicaCount(); count > 0 {
 		t, err := c.getTerm(ctx)
 		if err != nil {
@@ -147,7 +165,10 @@ func (c *coordinator) AlterCollection(ctx context.Context, request *seguepb.Alte
 }
 
 // DropCollection implements seguepb.CoordinatorServer.
-func (c *coordinator) DropCollection(ctx context.Context, request *seguepb.DropCollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *coordinator) DropCollection(
+	ctx context.Context,
+	request *seguepb.DropCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return callEditor(ctx, c, (*catalogEditor).dropCollection, request)
 }
 
@@ -157,21 +178,33 @@ func (c *coordinator) SetAlias(ctx context.Context, request *seguepb.SetAliasReq
 }
 
 // AcquireBudget implements seguepb.CoordinatorServer.
-func (c *coordinator) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequest) (*seguepb.BudgetResponse, error) {
+func (c *coordinator) AcquireBudget(
+	ctx context.Context,
+	request *seguepb.BudgetRequest,
+) (*seguepb.BudgetResponse, error) {
 	return callMaintainer(ctx, c, maintainer.AcquireBudget, request)
 }
 
 // FlushCollection implements seguepb.CoordinatorServer.
-func (c *coordinator) FlushCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
+func (c *coordinator) FlushCollection(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionState, error) {
 	return callMaintainer(ctx, c, maintainer.FlushCollection, request)
 }
 
 // CompactCollection implements seguepb.CoordinatorServer.
-func (c *coordinator) CompactCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
+func (c *coordinator) CompactCollection(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionState, error) {
 	return callMaintainer(ctx, c, maintainer.CompactCollection, request)
 }
 
 // GetCollectionState implements seguepb.CoordinatorServer.
-func (c *coordinator) GetCollectionState(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CollectionState, error) {
+func (c *coordinator) GetCollectionState(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionState, error) {
 	return callMaintainer(ctx, c, maintainer.GetCollectionState, request)
 }

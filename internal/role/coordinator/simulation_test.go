@@ -68,7 +68,14 @@ type testCluster struct {
 func runSimulation(t *testing.T, config Config, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		cluster := &testCluster{T: t, ctx: ctx, store: objstore.NewMemory(), config: config, nodes: map[string]*testNode{}, values: map[string][]byte{}}
+		cluster := &testCluster{
+			T:      t,
+			ctx:    ctx,
+			store:  objstore.NewMemory(),
+			config: config,
+			nodes:  map[string]*testNode{},
+			values: map[string][]byte{},
+		}
 		defer cluster.running.Wait()
 		defer cancel()
 		_, err := catalog.New(cluster.store).UpdateCluster(ctx, func(record *seguepb.ClusterRecord) error {
@@ -203,10 +210,19 @@ func newRegistration(id string, generation format.Generation, capabilities ...st
 
 func (c *testCluster) startNode(id string, generation format.Generation, capabilities ...string) *testNode {
 	ctx, stop := context.WithCancel(c.ctx)
-	member := &testNode{registration: newRegistration(id, generation, capabilities...), stop: stop, bucket: c.store.NewClient()}
+	member := &testNode{
+		registration: newRegistration(id, generation, capabilities...),
+		stop:         stop,
+		bucket:       c.store.NewClient(),
+	}
 	if capabilities[0] == node.CapabilityCoordinate {
 		records := catalog.New(member.bucket)
-		env := &node.Env{Registration: member.registration, Logger: slog.New(slog.DiscardHandler), Catalog: records, Gate: gate.NewKeeper(records, generation)}
+		env := &node.Env{
+			Registration: member.registration,
+			Logger:       slog.New(slog.DiscardHandler),
+			Catalog:      records,
+			Gate:         gate.NewKeeper(records, generation),
+		}
 		env.Store = member.bucket
 		member.coordinator = newCoordinator(env, c.config, c)
 		member.coordinator.canReachPort = c.canReachPort
@@ -233,7 +249,9 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 		for ctx.Err() == nil {
 			if leader := c.findLeader(); leader != nil && c.canReachPort(ctx, leader.registration.GetAddress()) {
 				streamContext, cancel := context.WithCancel(ctx)
-				_ = leader.Sync(&testStream{ctx: streamContext, cluster: c, node: member, applied: make(chan uint64, 1)})
+				_ = leader.Sync(
+					&testStream{ctx: streamContext, cluster: c, node: member, applied: make(chan uint64, 1)},
+				)
 				cancel()
 			}
 			syncutil.Sleep(ctx, 50*time.Millisecond)
@@ -376,10 +394,14 @@ func (c *testCluster) requireRoutableFor(duration time.Duration) {
 }
 
 func newCreateRequest(name string, shardCount uint32) *seguepb.CreateCollectionRequest {
-	return &seguepb.CreateCollectionRequest{Name: name, ShardCount: shardCount, Schema: &seguepb.Schema{Fields: []*seguepb.Field{
-		{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
-		{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 4},
-	}}}
+	return &seguepb.CreateCollectionRequest{
+		Name:       name,
+		ShardCount: shardCount,
+		Schema: &seguepb.Schema{Fields: []*seguepb.Field{
+			{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
+			{Id: 101, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 4},
+		}},
+	}
 }
 
 // createCollection returns the collection's ID once all of its replicas serve.
@@ -411,7 +433,10 @@ func (s *testStream) Context() context.Context { return s.ctx }
 
 func (s *testStream) waitWhilePaused() error {
 	for paused := true; paused; {
-		if s.cluster.runLocked(func() { paused = s.node.paused }); paused && !syncutil.Sleep(s.ctx, 50*time.Millisecond) {
+		if s.cluster.runLocked(
+			func() { paused = s.node.paused },
+		); paused &&
+			!syncutil.Sleep(s.ctx, 50*time.Millisecond) {
 			break
 		}
 	}
@@ -466,10 +491,15 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
 	report := &seguepb.NodeReport{
-		Registration: s.node.registration, DirectiveRevision: s.revision,
-		Ready: s.node.directive != nil && !s.node.isStale, BucketError: new(s.node.bucketError),
-		DrainRequested: s.node.drainRequested, DrainPermitted: s.node.directive.GetDrainPermitted(), UsedCores: s.node.usedCores,
-		FilterUses: s.node.filterUses, IsEtcdUnreachable: s.node.isEtcdUnreachable,
+		Registration:         s.node.registration,
+		DirectiveRevision:    s.revision,
+		Ready:                s.node.directive != nil && !s.node.isStale,
+		BucketError:          new(s.node.bucketError),
+		DrainRequested:       s.node.drainRequested,
+		DrainPermitted:       s.node.directive.GetDrainPermitted(),
+		UsedCores:            s.node.usedCores,
+		FilterUses:           s.node.filterUses,
+		IsEtcdUnreachable:    s.node.isEtcdUnreachable,
 		UnreachableAddresses: s.node.unreachableAddresses,
 	}
 	for _, address := range slices.Concat(s.node.unreachableAddresses, s.node.unconfirmedAddresses) {
@@ -493,7 +523,10 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	report.RecallAudits, s.node.audits = s.node.audits, nil
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
-			CollectionId: key.CollectionID, ShardId: key.ShardID, Serving: s.node.isServing(key), Lagging: s.node.lagging,
+			CollectionId:    key.CollectionID,
+			ShardId:         key.ShardID,
+			Serving:         s.node.isServing(key),
+			Lagging:         s.node.lagging,
 			ServingRevision: map[bool]uint64{true: 1}[s.node.isStale || s.node.isServing(key)],
 		})
 	}

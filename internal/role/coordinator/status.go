@@ -81,7 +81,11 @@ func (s *scheduler) visitRoutedShardsLocked(visit func(key placement.ShardKey, s
 	for _, id := range s.collectionIDs {
 		collection := s.collections[id]
 		for _, shard := range collection.routedShards {
-			visit(shard.key, s.countServingLocked(shard.key), max(1, min(s.getReplicaCount(collection), len(s.replicas[shard.key]))))
+			visit(
+				shard.key,
+				s.countServingLocked(shard.key),
+				max(1, min(s.getReplicaCount(collection), len(s.replicas[shard.key]))),
+			)
 		}
 	}
 }

@@ -78,8 +78,14 @@ func (s *scheduler) listBlockersLocked(registrations []*seguepb.NodeRegistration
 			return
 		}
 		if shardCount++; shardCount <= maxShardBlockers {
-			blocker := fmt.Sprintf("shard %d of collection %q has %d of %d serving replicas (assigned to: %s)", key.ShardID,
-				s.collections[key.CollectionID].name, servingCount, expectedCount, strings.Join(s.replicas[key], ", "))
+			blocker := fmt.Sprintf(
+				"shard %d of collection %q has %d of %d serving replicas (assigned to: %s)",
+				key.ShardID,
+				s.collections[key.CollectionID].name,
+				servingCount,
+				expectedCount,
+				strings.Join(s.replicas[key], ", "),
+			)
 			if assignedCount < expectedCount {
 				blocker += ": start a query node, or lower the replica count"
 			}
@@ -120,7 +126,12 @@ func (u *upgrader) checkNodes(ctx context.Context, target format.Generation) err
 	blockers := u.scheduler.listBlockersLocked(registered, target)
 	u.scheduler.mutex.Unlock()
 	if len(blockers) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "cannot finalize generation %d: %s", target, strings.Join(blockers, "; "))
+		return status.Errorf(
+			codes.FailedPrecondition,
+			"cannot finalize generation %d: %s",
+			target,
+			strings.Join(blockers, "; "),
+		)
 	}
 	return nil
 }
@@ -158,8 +169,12 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, dryRun bool) error {
 	}
 	stored, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool { return gate.Arm(g, number) })
 	if err == nil && stored.GetState() != gate.Armed && gate.GetMinReaderGeneration(stored) < target {
-		return status.Errorf(codes.FailedPrecondition,
-			"cannot finalize generation %d: an old binary started, or an operator cancelled the upgrade; the gate is %s", target, gate.FormatState(stored))
+		return status.Errorf(
+			codes.FailedPrecondition,
+			"cannot finalize generation %d: an old binary started, or an operator cancelled the upgrade; the gate is %s",
+			target,
+			gate.FormatState(stored),
+		)
 	}
 	return err
 }

@@ -81,7 +81,11 @@ func TestFinalizeRefusesALostReplicaAfterTheCrashGracePeriod(t *testing.T) {
 		c.stopNode("query-1")
 		for _, delay := range []time.Duration{25 * time.Second, 5 * time.Minute} {
 			time.Sleep(delay)
-			requireRefusal(c, c.finalizeUpgrade(false), "has 1 of 2 serving replicas (assigned to: query-0): start a query node")
+			requireRefusal(
+				c,
+				c.finalizeUpgrade(false),
+				"has 1 of 2 serving replicas (assigned to: query-0): start a query node",
+			)
 		}
 		c.startNode("query-2", 2, node.CapabilityQuery)
 		c.waitUntil("the replica is replaced", func() bool { return len(c.getStatus().GetFinalizeBlockers()) == 0 })
@@ -123,9 +127,17 @@ func TestFinalizeStoresProposedBeforeItListsTheNodes(t *testing.T) {
 			var gatesAtListing []seguepb.GateState
 			c.getTerm().upgrader.listRegistrations = func(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
 				registrations, err := c.ListNodes(ctx)
-				if gatesAtListing = append(gatesAtListing, c.readGate().GetState()); len(gatesAtListing) == listingNumber {
+				if gatesAtListing = append(
+					gatesAtListing,
+					c.readGate().GetState(),
+				); len(
+					gatesAtListing,
+				) == listingNumber {
 					c.runLocked(func() {
-						c.extraRegistrations = append(c.extraRegistrations, newRegistration("query-9", 1, node.CapabilityQuery))
+						c.extraRegistrations = append(
+							c.extraRegistrations,
+							newRegistration("query-9", 1, node.CapabilityQuery),
+						)
 					})
 					require.NoError(c, gate.NewKeeper(catalog.New(c.store), 1).Check(ctx))
 				}
@@ -144,7 +156,8 @@ func TestListingArmsOnlyItsOwnProposal(t *testing.T) {
 		c.getTerm().upgrader.listRegistrations = func(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
 			if c.readGate().GetState() == gate.Proposed {
 				// An old node cancels the proposal, and another finalization stores a new one.
-				_, err := gate.NewKeeper(catalog.New(c.store), 2).Apply(ctx, func(g *seguepb.Gate) bool { return gate.Cancel(g) && gate.Propose(g, 2) })
+				_, err := gate.NewKeeper(catalog.New(c.store), 2).
+					Apply(ctx, func(g *seguepb.Gate) bool { return gate.Cancel(g) && gate.Propose(g, 2) })
 				require.NoError(c, err)
 			}
 			return c.ListNodes(ctx)

@@ -72,7 +72,11 @@ func validateAttributes(attributes map[string][]byte) error {
 		byteCount += len(name) + len(value)
 	}
 	if byteCount > maxAttributeBytes {
-		return newInvalidError("the collection's attributes have %d bytes, expected at most %d", byteCount, maxAttributeBytes)
+		return newInvalidError(
+			"the collection's attributes have %d bytes, expected at most %d",
+			byteCount,
+			maxAttributeBytes,
+		)
 	}
 	return nil
 }
@@ -108,10 +112,16 @@ func validateSchema(collectionSchema *seguepb.Schema) error {
 			return err
 		}
 		if field.GetId() < schema.FirstFieldID || ids[field.GetId()] || names[name] {
-			return newInvalidError("field %q (ID %d) needs a unique name and a unique ID of at least %d", name, field.GetId(), schema.FirstFieldID)
+			return newInvalidError(
+				"field %q (ID %d) needs a unique name and a unique ID of at least %d",
+				name,
+				field.GetId(),
+				schema.FirstFieldID,
+			)
 		}
 		ids[field.GetId()], names[name] = true, true
-		if _, known := seguepb.DataType_name[int32(dataType)]; !known || dataType == seguepb.DataType_DATA_TYPE_UNSPECIFIED {
+		if _, known := seguepb.DataType_name[int32(dataType)]; !known ||
+			dataType == seguepb.DataType_DATA_TYPE_UNSPECIFIED {
 			return newInvalidError("field %q has the unknown type %d", name, dataType)
 		}
 		if schema.IsVector(field) && (field.GetDimension() == 0 || field.GetNullable()) {
@@ -121,7 +131,8 @@ func validateSchema(collectionSchema *seguepb.Schema) error {
 			continue
 		}
 		primaryKeyCount++
-		if dataType != seguepb.DataType_DATA_TYPE_INT64 && dataType != seguepb.DataType_DATA_TYPE_STRING || field.GetNullable() {
+		if dataType != seguepb.DataType_DATA_TYPE_INT64 && dataType != seguepb.DataType_DATA_TYPE_STRING ||
+			field.GetNullable() {
 			return newInvalidError("primary key %q must be an int64 or a string, and must not be nullable", name)
 		}
 	}

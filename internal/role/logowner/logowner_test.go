@@ -84,12 +84,23 @@ func startNode(t testing.TB, store objstore.Store, config Config) *testNode {
 	stop := func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
 
-	client := wal.NewClient(wal.ClientConfig{Store: store, Catalog: env.Catalog, Connect: func(address string) (grpc.ClientConnInterface, error) {
-		return env.Peers.GetConnection(address)
-	}})
+	client := wal.NewClient(
+		wal.ClientConfig{
+			Store:   store,
+			Catalog: env.Catalog,
+			Connect: func(address string) (grpc.ClientConnInterface, error) {
+				return env.Peers.GetConnection(address)
+			},
+		},
+	)
 	t.Cleanup(client.Close)
 	directive := &seguepb.NodeDirective{Logs: []*seguepb.LogAssignment{
-		{Log: 0, OwnerId: "stream-1", OwnerAddress: env.Registration.Address, Shards: []*seguepb.ShardLogState{{CollectionId: 1, Range: fullRange, FlushSequence: 1}}},
+		{
+			Log:          0,
+			OwnerId:      "stream-1",
+			OwnerAddress: env.Registration.Address,
+			Shards:       []*seguepb.ShardLogState{{CollectionId: 1, Range: fullRange, FlushSequence: 1}},
+		},
 		{Log: 1, OwnerId: "stream-2", OwnerAddress: "127.0.0.1:0"},
 	}}
 	owner.ApplyDirective(directive)
@@ -138,7 +149,11 @@ func TestComponentServesItsLogsAndReleasesThemAtShutdown(t *testing.T) {
 func TestAssignmentIsFreshOnlyWhileAStreamThatDeliveredADirectiveIsOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
-		env := &node.Env{Registration: &seguepb.NodeRegistration{Id: "stream-1", Address: "stream-1"}, Store: store, Catalog: catalog.New(store)}
+		env := &node.Env{
+			Registration: &seguepb.NodeRegistration{Id: "stream-1", Address: "stream-1"},
+			Store:        store,
+			Catalog:      catalog.New(store),
+		}
 		owner, err := newComponent(env, Config{}, &memoryKeys{}, nil)
 		require.NoError(t, err)
 		owner.FillReport(&seguepb.NodeReport{})
@@ -156,7 +171,12 @@ func TestAssignmentIsFreshOnlyWhileAStreamThatDeliveredADirectiveIsOpen(t *testi
 // discardingStore drops data chunks after the delay of a store at 300 MiB/s with 15 ms of latency.
 type discardingStore struct{ objstore.Store }
 
-func (s discardingStore) Put(ctx context.Context, key string, data []byte, options objstore.PutOptions) (string, error) {
+func (s discardingStore) Put(
+	ctx context.Context,
+	key string,
+	data []byte,
+	options objstore.PutOptions,
+) (string, error) {
 	if len(data) < 1<<20 {
 		return s.Store.Put(ctx, key, data, options)
 	}
@@ -167,7 +187,9 @@ func (s discardingStore) Put(ctx context.Context, key string, data []byte, optio
 func BenchmarkBulkAppend(b *testing.B) {
 	const recordBytes, writerCount = 4 << 20, 8
 	owner := startNode(b, discardingStore{objstore.NewMemory()}, Config{Limits: wal.Limits{UnflushedBytes: 1 << 50}})
-	records := []wal.Record{{CollectionID: 1, Range: fullRange, RowCount: 8000, Version: 1, Data: make([]byte, recordBytes)}}
+	records := []wal.Record{
+		{CollectionID: 1, Range: fullRange, RowCount: 8000, Version: 1, Data: make([]byte, recordBytes)},
+	}
 	b.SetBytes(recordBytes)
 	b.ResetTimer()
 	var writers sync.WaitGroup

@@ -27,51 +27,87 @@ func forwardCall[Request, Response any](
 	return method(seguepb.NewAdminClient(connection), ctx, request)
 }
 
-func (f *adminForwarder) GetStatus(ctx context.Context, request *seguepb.GetStatusRequest) (*seguepb.ClusterStatus, error) {
+func (f *adminForwarder) GetStatus(
+	ctx context.Context,
+	request *seguepb.GetStatusRequest,
+) (*seguepb.ClusterStatus, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.GetStatus, request)
 }
 
-func (f *adminForwarder) FinalizeUpgrade(ctx context.Context, request *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
+func (f *adminForwarder) FinalizeUpgrade(
+	ctx context.Context,
+	request *seguepb.FinalizeUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.FinalizeUpgrade, request)
 }
 
-func (f *adminForwarder) CancelUpgrade(ctx context.Context, request *seguepb.CancelUpgradeRequest) (*seguepb.ClusterStatus, error) {
+func (f *adminForwarder) CancelUpgrade(
+	ctx context.Context,
+	request *seguepb.CancelUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.CancelUpgrade, request)
 }
 
-func (f *adminForwarder) DrainNodes(ctx context.Context, request *seguepb.DrainNodesRequest) (*seguepb.ClusterStatus, error) {
+func (f *adminForwarder) DrainNodes(
+	ctx context.Context,
+	request *seguepb.DrainNodesRequest,
+) (*seguepb.ClusterStatus, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.DrainNodes, request)
 }
 
-func (f *adminForwarder) SetConversion(ctx context.Context, request *seguepb.SetConversionRequest) (*seguepb.ClusterStatus, error) {
+func (f *adminForwarder) SetConversion(
+	ctx context.Context,
+	request *seguepb.SetConversionRequest,
+) (*seguepb.ClusterStatus, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.SetConversion, request)
 }
 
-func (f *adminForwarder) CreateSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (f *adminForwarder) CreateSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.CreateSnapshot), request)
 }
 
-func (f *adminForwarder) ListSnapshots(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (f *adminForwarder) ListSnapshots(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.ListSnapshots, request)
 }
 
-func (f *adminForwarder) RestoreSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (f *adminForwarder) RestoreSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.RestoreSnapshot), request)
 }
 
-func (f *adminForwarder) DropSnapshot(ctx context.Context, request *seguepb.SnapshotRequest) (*seguepb.SnapshotList, error) {
+func (f *adminForwarder) DropSnapshot(
+	ctx context.Context,
+	request *seguepb.SnapshotRequest,
+) (*seguepb.SnapshotList, error) {
 	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.DropSnapshot), request)
 }
 
-func (f *adminForwarder) ListDroppedCollections(ctx context.Context, request *seguepb.ListDroppedCollectionsRequest) (*seguepb.DroppedCollectionList, error) {
+func (f *adminForwarder) ListDroppedCollections(
+	ctx context.Context,
+	request *seguepb.ListDroppedCollectionsRequest,
+) (*seguepb.DroppedCollectionList, error) {
 	return forwardCall(ctx, f, seguepb.AdminClient.ListDroppedCollections, request)
 }
 
-func (f *adminForwarder) UndropCollection(ctx context.Context, request *seguepb.UndropCollectionRequest) (*seguepb.CatalogChange, error) {
+func (f *adminForwarder) UndropCollection(
+	ctx context.Context,
+	request *seguepb.UndropCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.UndropCollection), request)
 }
 
-func (f *adminForwarder) PurgeCollection(ctx context.Context, request *seguepb.CollectionRequest) (*seguepb.CatalogChange, error) {
+func (f *adminForwarder) PurgeCollection(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	return forwardCall(ctx, f, withEditToken(&editTokens{}, seguepb.AdminClient.PurgeCollection), request)
 }
 

@@ -29,7 +29,8 @@ func (t *callTable) addCall(c *call) {
 
 // findCall returns nil for an unknown ID.
 func (t *callTable) findCall(requestID uint64) *call {
-	if index := requestID % maxCallsPerNode; index < uint64(len(t.slots)) && t.slots[index] != nil && t.slots[index].requestID == requestID {
+	if index := requestID % maxCallsPerNode; index < uint64(len(t.slots)) && t.slots[index] != nil &&
+		t.slots[index].requestID == requestID {
 		return t.slots[index]
 	}
 	return nil

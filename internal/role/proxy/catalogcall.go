@@ -81,7 +81,9 @@ func newClientCall(ctx context.Context, method string, request proto.Message) (*
 	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, request)
 	digest := sha256.Sum256(content)
 	return &clientCall{headers: headers, Call: precondition.Call{
-		ID: rand.Uint64() | 1, RequestHash: binary.LittleEndian.Uint64(digest[:]), IsFirstAttempt: headers.IsFirstAttempt,
+		ID:             rand.Uint64() | 1,
+		RequestHash:    binary.LittleEndian.Uint64(digest[:]),
+		IsFirstAttempt: headers.IsFirstAttempt,
 	}}, err
 }
 

@@ -25,7 +25,11 @@ func trainCodebook(t *testing.T) *ivf.Codebook {
 	for index := range sample {
 		sample[index] = 40 * random.Float32()
 	}
-	trained, err := ivf.Train(t.Context(), sample, ivf.TrainConfig{Dimension: 1, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: len(sample)})
+	trained, err := ivf.Train(
+		t.Context(),
+		sample,
+		ivf.TrainConfig{Dimension: 1, Metric: seguepb.Metric_METRIC_L2, CollectionRowCount: len(sample)},
+	)
 	require.NoError(t, err)
 	return trained
 }
@@ -70,9 +74,15 @@ func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing
 	// The requests of an audit would replace lastRequest.
 	r.auditor.budget.TryAcquire(&recall.Account{}, false, 0)
 	collection := makeCollection(nodes[:1], nodes[1:])
-	collection.Collection.Codebooks = []*seguepb.CodebookReference{{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
-		Key: "codebook", Kind: uint32(format.KindCodebook), Version: codebook.Version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data),
-	}}}
+	collection.Collection.Codebooks = []*seguepb.CodebookReference{
+		{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{
+			Key:       "codebook",
+			Kind:      uint32(format.KindCodebook),
+			Version:   codebook.Version,
+			SizeBytes: uint64(len(data)),
+			Checksum:  format.Checksum(data),
+		}},
+	}
 	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{collection}}, 1)
 
 	_, err = r.Search(t.Context(), collection, makeSearch(0, 5, 3))

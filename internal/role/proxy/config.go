@@ -33,7 +33,9 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() (Config, error) {
-	if c.MaxConcurrentReads < 0 || c.MaxWriteBytes < 0 || c.MaxRequestMemoryBytes < 0 || c.ReadTimeout < 0 || c.RetryTimeout < 0 || c.DrainDelay < 0 {
+	if c.MaxConcurrentReads < 0 || c.MaxWriteBytes < 0 || c.MaxRequestMemoryBytes < 0 || c.ReadTimeout < 0 ||
+		c.RetryTimeout < 0 ||
+		c.DrainDelay < 0 {
 		return c, fmt.Errorf("proxy configuration has a negative limit or duration: %+v", c)
 	}
 	c.PublicListenAddress = cmp.Or(c.PublicListenAddress, "127.0.0.1:19530")

@@ -50,7 +50,9 @@ func TestDrainDeliversTheLastResponseToASlowClient(t *testing.T) {
 			defer proxy.backend.closeRoutes()
 			nodes := startNodes(t, 1)
 			collection := makeCollection(nodes)
-			proxy.ApplyDirective(&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
+			proxy.ApplyDirective(
+				&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}},
+			)
 			server, address := proxy.startPublicServer(listener), listener.Addr().String()
 			if hasBalancer {
 				front, err := net.Listen("tcp", "127.0.0.1:0")
@@ -75,15 +77,25 @@ func TestDrainDeliversTheLastResponseToASlowClient(t *testing.T) {
 				return response
 			})
 			stall := sync.OnceFunc(func() { time.Sleep(2500 * time.Millisecond) })
-			connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDisableRetry(),
-				grpc.WithStaticStreamWindowSize(2<<20), grpc.WithStaticConnWindowSize(2<<20),
+			connection, err := grpc.NewClient(
+				address,
+				grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithDisableRetry(),
+				grpc.WithStaticStreamWindowSize(2<<20),
+				grpc.WithStaticConnWindowSize(2<<20),
 				grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 					socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 					if err != nil {
 						return nil, err
 					}
-					return &stallingConnection{Conn: socket, stall: stall}, socket.(*net.TCPConn).SetReadBuffer(128 << 10)
-				}))
+					return &stallingConnection{
+							Conn:  socket,
+							stall: stall,
+						}, socket.(*net.TCPConn).SetReadBuffer(
+							128 << 10,
+						)
+				}),
+			)
 			require.NoError(t, err)
 			defer connection.Close()
 			response, err := milvuspb.NewMilvusServiceClient(connection).Query(t.Context(), &milvuspb.QueryRequest{

@@ -43,7 +43,11 @@ func withEditToken[Client, Request, Response any](
 			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
 			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, token)
 			if stallTime := precondition.GetStallTime(ctx); !stallTime.IsZero() {
-				tokenContext = precondition.AppendValue(tokenContext, precondition.StallDurationKey, time.Since(stallTime).String())
+				tokenContext = precondition.AppendValue(
+					tokenContext,
+					precondition.StallDurationKey,
+					time.Since(stallTime).String(),
+				)
 			}
 			response, err := method(client, tokenContext, request, grpc.Trailer(&trailer))
 			call.equalCallIDs = precondition.DecodeEqualCalls(trailer)
@@ -54,7 +58,8 @@ func withEditToken[Client, Request, Response any](
 			newToken := cmp.Or(trailer.Get(precondition.TokenKey)...)
 			if status.Code(err) != codes.Aborted || newToken == "" {
 				// The leader has stored no change, so a redirect repeats none.
-				if status.Code(err) == codes.Aborted && tokens.attempted == "" && !precondition.GetStallTime(ctx).IsZero() {
+				if status.Code(err) == codes.Aborted && tokens.attempted == "" &&
+					!precondition.GetStallTime(ctx).IsZero() {
 					precondition.RecordStallConflict(ctx)
 					return nil, err
 				}

@@ -18,7 +18,10 @@ func TestEffortIsSentOnlyIfEveryReplicaHasTheFeature(t *testing.T) {
 	collection := makeCollection(nodes)
 	r := newTestReader(t, Config{}, collection)
 	sendsEffort := func(effort ivf.Effort) bool {
-		plan := planSearch(collection, &milvusapi.SearchRequest{Field: &seguepb.Field{Dimension: 1}, Vectors: []float32{1}})
+		plan := planSearch(
+			collection,
+			&milvusapi.SearchRequest{Field: &seguepb.Field{Dimension: 1}, Vectors: []float32{1}},
+		)
 		plan.effort = effort
 		operation, err := r.admitRead(collection, &plan, &r.metrics.search, time.Time{})
 		require.NoError(t, err)

@@ -62,7 +62,10 @@ func computeDistance(key int64, query float32) float32 {
 
 func sortByDistance(keys []int64, query float32) {
 	slices.SortFunc(keys, func(left, right int64) int {
-		return cmp.Or(cmp.Compare(computeDistance(left, query), computeDistance(right, query)), cmp.Compare(left, right))
+		return cmp.Or(
+			cmp.Compare(computeDistance(left, query), computeDistance(right, query)),
+			cmp.Compare(left, right),
+		)
 	})
 }
 
@@ -100,7 +103,15 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		mock := &mockNode{address: listener.Addr().String()}
-		mock.listener = framed.Serve(listener, framed.Reads, nil, nil, feature.GetSupported(), slog.New(slog.DiscardHandler), mock.serveReads)
+		mock.listener = framed.Serve(
+			listener,
+			framed.Reads,
+			nil,
+			nil,
+			feature.GetSupported(),
+			slog.New(slog.DiscardHandler),
+			mock.serveReads,
+		)
 		t.Cleanup(func() { _ = mock.listener.Close() })
 		nodes = append(nodes, mock)
 	}
@@ -164,7 +175,13 @@ func computeResponse(request *seguepb.ReadRequest) *seguepb.ReadResponse {
 		for _, query := range column.Cast[float32](request.Search.Vectors) {
 			sortByDistance(keys, query)
 			for _, key := range keys[:rowCount] {
-				resultKeys, response.Distances = append(resultKeys, key), append(response.Distances, computeDistance(key, query))
+				resultKeys, response.Distances = append(
+					resultKeys,
+					key,
+				), append(
+					response.Distances,
+					computeDistance(key, query),
+				)
 			}
 			response.HitCounts = append(response.HitCounts, uint32(rowCount))
 		}
@@ -217,7 +234,13 @@ func newTestReader(t testing.TB, config Config, collection *milvusapi.Collection
 
 func makeSearch(offset, limit int, queries ...float32) *milvusapi.SearchRequest {
 	return &milvusapi.SearchRequest{
-		ReadOptions: milvusapi.ReadOptions{Offset: offset, Limit: limit}, Field: makeSchema().Fields[1], Metric: seguepb.Metric_METRIC_L2, Vectors: queries,
+		ReadOptions: milvusapi.ReadOptions{
+			Offset: offset,
+			Limit:  limit,
+		},
+		Field:   makeSchema().Fields[1],
+		Metric:  seguepb.Metric_METRIC_L2,
+		Vectors: queries,
 	}
 }
 

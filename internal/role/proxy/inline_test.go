@@ -46,7 +46,9 @@ func startSearchPort(t *testing.T, collection *milvusapi.Collection) searchPort 
 	require.NoError(t, err)
 	proxy := created.(*component)
 	proxy.backend.nameResolver.logs = freshNames{env.Log}
-	proxy.ApplyDirective(&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
+	proxy.ApplyDirective(
+		&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}},
+	)
 	go proxy.backend.slots.runSlots()
 	server := proxy.startPublicServer(listener)
 	connection, err := grpc.NewClient(listener.Addr().String(),
@@ -169,7 +171,11 @@ func TestSlotsAreOnlyForIndependentRequestsInSmallBatches(t *testing.T) {
 		"a light load":                {40, 1, 1, 4, false},
 		"saturation":                  {40, maxHeldReads, 100, 400, false},
 	} {
-		window := batchStatistics{test.batchCount, test.batchCount * test.heldCount, test.batchCount * test.concurrentCount}
+		window := batchStatistics{
+			test.batchCount,
+			test.batchCount * test.heldCount,
+			test.batchCount * test.concurrentCount,
+		}
 		assert.Equal(t, test.expected, window.prefersSlots(test.peakCount, 40), name)
 	}
 }

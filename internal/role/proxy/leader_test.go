@@ -24,7 +24,10 @@ type mockCoordinator struct {
 	callCount atomic.Int64
 }
 
-func (c *mockCoordinator) DropCollection(context.Context, *seguepb.DropCollectionRequest) (*seguepb.CatalogChange, error) {
+func (c *mockCoordinator) DropCollection(
+	context.Context,
+	*seguepb.DropCollectionRequest,
+) (*seguepb.CatalogChange, error) {
 	if c.callCount.Add(1) <= 2 {
 		return nil, status.Error(codes.Unavailable, "standby")
 	}
@@ -37,7 +40,10 @@ func (c *mockCoordinator) ListDroppedCollections(
 	return &seguepb.DroppedCollectionList{}, nil
 }
 
-func (c *mockCoordinator) FinalizeUpgrade(context.Context, *seguepb.FinalizeUpgradeRequest) (*seguepb.ClusterStatus, error) {
+func (c *mockCoordinator) FinalizeUpgrade(
+	context.Context,
+	*seguepb.FinalizeUpgradeRequest,
+) (*seguepb.ClusterStatus, error) {
 	return nil, status.Error(codes.FailedPrecondition, "query-1 reads only version 1")
 }
 

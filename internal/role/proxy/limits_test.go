@@ -109,7 +109,10 @@ func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
 		_, err = io.WriteString(connection, http2.ClientPreface)
 		require.NoError(t, err)
 		require.NoError(t, framer.WriteSettings())
-		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+		require.NoError(
+			t,
+			framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}),
+		)
 		// The prefix announces 16 KiB and one byte, of which one byte follows.
 		require.NoError(t, framer.WriteData(1, false, []byte{0, 0, 0, 0x40, 1, 0}))
 		var trailers *http2.MetaHeadersFrame
@@ -118,7 +121,11 @@ func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
 			require.NoError(t, err)
 			trailers, _ = frame.(*http2.MetaHeadersFrame)
 		}
-		require.Contains(t, trailers.Fields, hpack.HeaderField{Name: "grpc-status", Value: fmt.Sprint(uint32(codes.Unavailable))})
+		require.Contains(
+			t,
+			trailers.Fields,
+			hpack.HeaderField{Name: "grpc-status", Value: fmt.Sprint(uint32(codes.Unavailable))},
+		)
 		require.Contains(t, fmt.Sprint(trailers.Fields), "the request did not arrive")
 		require.Equal(t, 60*time.Second, time.Since(startTime))
 	})
@@ -133,7 +140,11 @@ func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
 			defer connection.Close()
 			startTime := time.Now()
 			require.NoError(t, connection.SetReadDeadline(startTime.Add(time.Hour)))
-			_, err = fmt.Fprintf(connection, "POST /v2/vectordb/%s HTTP/1.1\r\nHost: proxy\r\nContent-Length: 2\r\n\r\n{", path)
+			_, err = fmt.Fprintf(
+				connection,
+				"POST /v2/vectordb/%s HTTP/1.1\r\nHost: proxy\r\nContent-Length: 2\r\n\r\n{",
+				path,
+			)
 			require.NoError(t, err)
 			response, err := io.ReadAll(connection)
 			require.NoError(t, err, path)
@@ -147,7 +158,8 @@ func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		port := startMemoryPort(t, Config{})
 		requireDialCount := func(expected int64) {
-			_, err := milvuspb.NewMilvusServiceClient(port.client).GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
+			_, err := milvuspb.NewMilvusServiceClient(port.client).
+				GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
 			require.NoError(t, err)
 			require.Equal(t, expected, port.dialCount.Load())
 		}
@@ -197,7 +209,12 @@ func TestNodeWith16384UnansweredCallsGetsNoCallUntilItAnswers(t *testing.T) {
 	require.NoError(t, unresponsiveNode.finishCall(answered[0], response, readClock()))
 	require.True(t, last.isFinished.Load())
 	require.False(t, sendCall().isFinished.Load())
-	require.Eventually(t, func() bool { return mocks[0].requestCount.Load() == callLimit+1 }, testTimeout, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return mocks[0].requestCount.Load() == callLimit+1 },
+		testTimeout,
+		time.Millisecond,
+	)
 }
 
 // emptyCountRequest counts the rows of no shard.

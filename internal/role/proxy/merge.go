@@ -79,7 +79,8 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		result.Fingerprint = sumFingerprints(answers)
 		result.Views = listIterationViews(answers)
 		result.HasFailedCall = len(answers) > 0 && answers[0].read.lastFailure != ""
-		result.HasFloat64Distances = len(answers) > 0 && answers[0].read.requiredFeatures.Contains(feature.Float64Ranking)
+		result.HasFloat64Distances = len(answers) > 0 &&
+			answers[0].read.requiredFeatures.Contains(feature.Float64Ranking)
 	}
 	selected := make([]selectedRow, 0, 128)
 	for queryIndex := range plan.queryCount {

@@ -27,7 +27,13 @@ func TestRefusalsAtTheRequestMemoryLimitAreCounted(t *testing.T) {
 			connection, err := port.listener.Dial()
 			require.NoError(t, err)
 			defer connection.Close()
-			_, err = fmt.Fprintf(connection, "POST /v2/vectordb/entities/insert HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%*s", bodyBytes, bodyBytes-1, "{")
+			_, err = fmt.Fprintf(
+				connection,
+				"POST /v2/vectordb/entities/insert HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%*s",
+				bodyBytes,
+				bodyBytes-1,
+				"{",
+			)
 			require.NoError(t, err)
 			synctest.Wait()
 		}

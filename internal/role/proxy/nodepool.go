@@ -93,7 +93,8 @@ func (p *nodePool) sweepNodes() {
 	defer p.mutex.Unlock()
 	for address, entry := range p.entries {
 		entry.node.expireCalls(readClock())
-		if !entry.unlistedSince.IsZero() && time.Since(entry.unlistedSince) > unlistedRetention && entry.node.callCount.Load() == 0 {
+		if !entry.unlistedSince.IsZero() && time.Since(entry.unlistedSince) > unlistedRetention &&
+			entry.node.callCount.Load() == 0 {
 			entry.stop()
 			delete(p.entries, address)
 		}

@@ -54,7 +54,9 @@ func TestPublicPortOpensWithRoutingAndADrainFinishesItsRequests(t *testing.T) {
 		return response
 	})
 	result, err := milvuspb.NewMilvusServiceClient(connection).Query(t.Context(), &milvuspb.QueryRequest{
-		CollectionName: "current", OutputFields: []string{"count(*)"}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		CollectionName:   "current",
+		OutputFields:     []string{"count(*)"},
+		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 	})
 	require.NoError(t, err)
 	assert.Equal(t, []int64{testRowCount}, result.FieldsData[0].GetScalars().GetLongData().GetData())

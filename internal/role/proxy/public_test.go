@@ -20,7 +20,9 @@ import (
 )
 
 // startSingleReplicaProxy serves one collection, whose only replica is on replicaNode.
-func startSingleReplicaProxy(t *testing.T) (server *publicServer, collection *milvusapi.Collection, replicaNode *mockNode) {
+func startSingleReplicaProxy(
+	t *testing.T,
+) (server *publicServer, collection *milvusapi.Collection, replicaNode *mockNode) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	env := newTestEnv(t)
@@ -30,7 +32,9 @@ func startSingleReplicaProxy(t *testing.T) (server *publicServer, collection *mi
 	proxy, nodes := created.(*component), startNodes(t, 1)
 	t.Cleanup(proxy.backend.closeRoutes)
 	collection = makeCollection(nodes)
-	proxy.ApplyDirective(&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
+	proxy.ApplyDirective(
+		&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}},
+	)
 	return proxy.startPublicServer(listener), collection, nodes[0]
 }
 
@@ -73,7 +77,11 @@ func TestDrainFinishesRESTRequestsAndClosesSilentConnections(t *testing.T) {
 		return response
 	})
 	// The first byte arrives alone, and could also start the HTTP/2 preface.
-	request, err := http.NewRequest(http.MethodPost, "http://proxy/v2/vectordb/collections/get_stats", strings.NewReader(`{"collectionName":"`+collection.Name+`"}`))
+	request, err := http.NewRequest(
+		http.MethodPost,
+		"http://proxy/v2/vectordb/collections/get_stats",
+		strings.NewReader(`{"collectionName":"`+collection.Name+`"}`),
+	)
 	require.NoError(t, err)
 	var text strings.Builder
 	require.NoError(t, request.Write(&text))

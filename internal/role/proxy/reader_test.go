@@ -145,7 +145,12 @@ func TestReadRestartsOnTheChildrenOfASplit(t *testing.T) {
 	parent := makeCollection(nodes[:1], nodes[1:2])
 	r := newTestReader(t, Config{}, parent)
 	nodes[1].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
-		r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{makeCollection(nodes[:1], nodes[:1], nodes[2:], nodes[2:])}}, 1)
+		r.router.applyRouting(
+			&seguepb.Routing{
+				Collections: []*milvusapi.Collection{makeCollection(nodes[:1], nodes[:1], nodes[2:], nodes[2:])},
+			},
+			1,
+		)
 		return refuseWith(seguepb.ReadError_READ_ERROR_UNAVAILABLE)(response)
 	})
 	requireExactCount(t, r, parent)

@@ -62,7 +62,11 @@ func (q *readQueue) hasBacklog(now time.Duration) bool {
 }
 
 // addRead starts, queues or refuses a read. Unless it returns an error, the caller must call removeRead.
-func (q *readQueue) addRead(ticket *queueTicket, isRetry bool, now, deadline time.Duration) (isWaiting bool, err error) {
+func (q *readQueue) addRead(
+	ticket *queueTicket,
+	isRetry bool,
+	now, deadline time.Duration,
+) (isWaiting bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !isRetry {

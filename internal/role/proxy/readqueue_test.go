@@ -62,7 +62,11 @@ func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
 
 func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
 	s := newSimulation(t, 2, 6, 2000)
-	periods := []*simulatedPeriod{s.runFor(time.Second, 0.8), s.runFor(4*time.Second, 1.5), s.runFor(12*time.Second, 0.8)}
+	periods := []*simulatedPeriod{
+		s.runFor(time.Second, 0.8),
+		s.runFor(4*time.Second, 1.5),
+		s.runFor(12*time.Second, 0.8),
+	}
 	for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
 		s.getSpeed = func(int) float64 { return 0 }
 		periods = append(periods, s.runFor(stall, 0.8))
@@ -257,7 +261,12 @@ func TestReadsOfAShardWithoutReplicasHoldNoTurn(t *testing.T) {
 	for range readCount {
 		clients.Go(func() { _, _ = r.Count(ctx, collection, milvusapi.ReadOptions{}) })
 	}
-	require.Eventually(t, func() bool { return nodes[0].requestCount.Load() == readCount }, testTimeout, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return nodes[0].requestCount.Load() == readCount },
+		testTimeout,
+		time.Millisecond,
+	)
 }
 
 func TestBacklogOfANodeLowersTheLimit(t *testing.T) {

@@ -73,7 +73,8 @@ func (m *rateMeter) countCompletion(waitingCount int, nodeWaitTime, now time.Dur
 }
 
 func (w rateWindow) startsSurge() bool {
-	return w.arrivalCount > surgeRatio*w.completionCount && w.nodeWaitSum < maxSurgeWait*time.Duration(w.completionCount)
+	return w.arrivalCount > surgeRatio*w.completionCount &&
+		w.nodeWaitSum < maxSurgeWait*time.Duration(w.completionCount)
 }
 
 func (m *rateMeter) continuesSurge(w rateWindow) bool {

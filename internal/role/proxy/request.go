@@ -43,10 +43,18 @@ func (r *read) hasFilterPerCall() bool { return r.keys.Len() > maxSharedKeyCount
 
 func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 	e.request = seguepb.ReadRequest{
-		CollectionId: r.route.collection.GetCollection().GetId(), Strong: r.options.Strong, Count: r.isCount, Search: r.search,
-		OutputFieldIds: r.options.OutputFieldIDs, Limit: uint32(r.options.Offset + r.options.Limit),
-		ReadIndexes: r.readIndexes, TimeoutMs: uint32(min((r.deadline-now).Milliseconds()+1, math.MaxUint32)),
-		RequiredFeatures: uint64(r.requiredFeatures), Iteration: r.iteration, Rank: r.rank,
+		CollectionId: r.route.collection.GetCollection().
+			GetId(),
+		Strong:           r.options.Strong,
+		Count:            r.isCount,
+		Search:           r.search,
+		OutputFieldIds:   r.options.OutputFieldIDs,
+		Limit:            uint32(r.options.Offset + r.options.Limit),
+		ReadIndexes:      r.readIndexes,
+		TimeoutMs:        uint32(min((r.deadline-now).Milliseconds()+1, math.MaxUint32)),
+		RequiredFeatures: uint64(r.requiredFeatures),
+		Iteration:        r.iteration,
+		Rank:             r.rank,
 	}
 	if !r.hasFilterPerCall() {
 		e.request.Filter = r.options.Filter
@@ -78,6 +86,9 @@ func (e *requestEncoder) selectCall(c *call) {
 		}
 		slices.Sort(keyRows)
 		keys := r.keys.Select(keyRows)
-		e.callFilter = filter.And(filter.MatchValues(schema.FindPrimaryKey(r.route.collection.GetCollection().GetSchema()), &keys), r.keyRemainder)
+		e.callFilter = filter.And(
+			filter.MatchValues(schema.FindPrimaryKey(r.route.collection.GetCollection().GetSchema()), &keys),
+			r.keyRemainder,
+		)
 	}
 }

@@ -169,7 +169,12 @@ func TestIdleTimeAfterAnUnreadBodyIsNoStall(t *testing.T) {
 		sendTime := time.Now()
 		sendRESTRequest(t, connection, restRequest)
 		stallTime := <-stallTimes
-		assert.True(t, stallTime.IsZero() || stallTime.After(sendTime), "a stall precedes its request, after %q", unreadRequest)
+		assert.True(
+			t,
+			stallTime.IsZero() || stallTime.After(sendTime),
+			"a stall precedes its request, after %q",
+			unreadRequest,
+		)
 	}
 }
 
@@ -220,5 +225,10 @@ func TestRESTCallerIsNotConfirmedOnceItsFINHasArrived(t *testing.T) {
 	ctx := <-contexts
 	require.NoError(t, unary.ConfirmCaller(ctx))
 	require.NoError(t, connection.Close())
-	require.Eventually(t, func() bool { return errors.Is(unary.ConfirmCaller(ctx), io.EOF) }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return errors.Is(unary.ConfirmCaller(ctx), io.EOF) },
+		time.Minute,
+		time.Millisecond,
+	)
 }

@@ -92,7 +92,8 @@ func (n *queryNode) admitLargeFrame(prefix []byte, frameBytes int) bool {
 	if c.admitResponse(frameBytes) {
 		return true
 	}
-	n.removeCallLocked(requestID).fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the proxy lacked memory for the response")
+	n.removeCallLocked(requestID).
+		fail(seguepb.ReadError_READ_ERROR_UNAVAILABLE, "the proxy lacked memory for the response")
 	return false
 }
 
@@ -131,8 +132,15 @@ func (r *read) admitAnswers() {
 		}
 	}
 	// The shards that have not answered probably have as many rows as the others.
-	r.minAwaitedBytes = max(answerBytes, share.answerBytes*min(shardCount, share.answeredShardCount)/max(share.answeredShardCount, 1))
-	r.awaitedBytes = max(r.minAwaitedBytes, share.answerBytes, share.answerBytes*shardCount/max(share.answeredShardCount, 1))
+	r.minAwaitedBytes = max(
+		answerBytes,
+		share.answerBytes*min(shardCount, share.answeredShardCount)/max(share.answeredShardCount, 1),
+	)
+	r.awaitedBytes = max(
+		r.minAwaitedBytes,
+		share.answerBytes,
+		share.answerBytes*shardCount/max(share.answeredShardCount, 1),
+	)
 	r.reader.results.units.Release(share.unitCount)
 	share.epoch, share.unitCount = share.epoch+1, 0
 	share.answerBytes, share.answeredShardCount, share.isRefused = 0, 0, false
@@ -159,7 +167,10 @@ func (r *read) waitForResultMemory(ctx context.Context) error {
 	waitContext, cancel := context.WithTimeout(ctx, r.deadline-readClock())
 	defer cancel()
 	if err := results.units.Acquire(waitContext, unitCount); err != nil {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w: the read has waited for the memory of other large results", errReadTimeout))
+		return cmp.Or(
+			ctx.Err(),
+			fmt.Errorf("%w: the read has waited for the memory of other large results", errReadTimeout),
+		)
 	}
 	r.result.mutex.Lock()
 	defer r.result.mutex.Unlock()

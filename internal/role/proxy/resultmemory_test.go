@@ -37,7 +37,11 @@ func startReaderOfLongStrings(t *testing.T, resultBytes int, usableBytes int64) 
 	r := newTestReader(t, Config{}, collection)
 	r.results.getUsableBytes = func() int64 { return usableBytes }
 	return r, func(ctx context.Context) error {
-		rows, err := r.Query(ctx, collection, milvusapi.ReadOptions{OutputFieldIDs: []uint32{textFieldID}, Limit: testRowCount})
+		rows, err := r.Query(
+			ctx,
+			collection,
+			milvusapi.ReadOptions{OutputFieldIDs: []uint32{textFieldID}, Limit: testRowCount},
+		)
 		if err == nil && rows.Len() != testRowCount {
 			return fmt.Errorf("the result has %d rows, expected %d", rows.Len(), testRowCount)
 		}

@@ -34,7 +34,11 @@ func TestSearchIsRepeatedOnlyIfTheSharesOfTheNodesLeaveItShortOfHits(t *testing.
 				})
 			}
 			collection := makeCollection(replicas...)
-			result, err := newTestReader(t, Config{}, collection).Search(t.Context(), collection, makeSearch(0, limit, 7))
+			result, err := newTestReader(
+				t,
+				Config{},
+				collection,
+			).Search(t.Context(), collection, makeSearch(0, limit, 7))
 			require.NoError(t, err)
 			assert.Len(t, column.Cast[int64](result.Rows.Keys().Data), test.expectedHitCount)
 			assert.EqualValues(t, test.expectedCallCount, nodes[0].requestCount.Load())
@@ -70,7 +74,11 @@ func TestSearchIsRepeatedInFullIfItsBestHitsAreOnFewNodes(t *testing.T) {
 				})
 			}
 			collection := makeCollection(replicas...)
-			result, err := newTestReader(t, Config{}, collection).Search(t.Context(), collection, makeSearch(0, limit, 7))
+			result, err := newTestReader(
+				t,
+				Config{},
+				collection,
+			).Search(t.Context(), collection, makeSearch(0, limit, 7))
 			require.NoError(t, err)
 			assert.Equal(t, test.expectedLastDistance, result.Distances[limit-1])
 			assert.EqualValues(t, test.expectedCallCount, nodes[0].requestCount.Load())

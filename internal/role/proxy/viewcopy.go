@@ -30,9 +30,13 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 	}
 	// The memory of the request can be reused after its response.
 	plan.search, plan.options.OutputFieldIDs = proto.CloneOf(plan.search), slices.Clone(plan.options.OutputFieldIDs)
-	plan.iteration = proto.CloneOf(&seguepb.Iteration{Id: plan.iteration.GetId(), Filter: plan.iteration.GetFilter(), Views: views})
+	plan.iteration = proto.CloneOf(
+		&seguepb.Iteration{Id: plan.iteration.GetId(), Filter: plan.iteration.GetFilter(), Views: views},
+	)
 	// An OR without operands matches no row, which saves the scan.
-	plan.options.Filter, plan.options.Limit = &seguepb.Expression{Operator: seguepb.FilterOperator_FILTER_OPERATOR_OR}, 1
+	plan.options.Filter, plan.options.Limit = &seguepb.Expression{
+		Operator: seguepb.FilterOperator_FILTER_OPERATOR_OR,
+	}, 1
 	plan.isViewCopy, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationRestore
 	plan.avoidsRebuiltViews = false
 	go func() {

@@ -55,7 +55,10 @@ func TestSecondReplicaRetainsTheViewThatTheFirstLoses(t *testing.T) {
 	second.setView(2, true)
 	require.EqualValues(t, 2, readFingerprint(false))
 	second.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
-		return &seguepb.ReadResponse{RequestId: response.GetRequestId(), Error: seguepb.ReadError_READ_ERROR_UNAVAILABLE}
+		return &seguepb.ReadResponse{
+			RequestId: response.GetRequestId(),
+			Error:     seguepb.ReadError_READ_ERROR_UNAVAILABLE,
+		}
 	})
 	require.EqualValues(t, 2, readFingerprint(true))
 }
@@ -91,7 +94,9 @@ func TestRenewalsAtASilentReplicaRefuseNoPage(t *testing.T) {
 	r := newTestReader(t, Config{MaxConcurrentReads: maxReadCount}, collection)
 	_, err := r.Search(t.Context(), collection, page)
 	require.NoError(t, err)
-	nodes[slices.IndexFunc(nodes, func(node *mockNode) bool { return node.requestCount.Load() == 0 })].setHook(dropResponse)
+	nodes[slices.IndexFunc(nodes, func(node *mockNode) bool { return node.requestCount.Load() == 0 })].setHook(
+		dropResponse,
+	)
 	for range 2 * maxReadCount {
 		result, err := r.Search(t.Context(), collection, page)
 		require.NoError(t, err)

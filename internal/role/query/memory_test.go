@@ -216,7 +216,10 @@ func TestLargestCollectionThatIsNotFlushedDelaysNoOtherFlush(t *testing.T) {
 		for index := range uint64(2 + emptyCount) {
 			collection := proto.CloneOf(f.collection)
 			collection.Id += index
-			directive.Replicas = append(directive.Replicas, &seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest})
+			directive.Replicas = append(
+				directive.Replicas,
+				&seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest},
+			)
 		}
 		f.component.ApplyDirective(directive)
 		time.Sleep(time.Minute)
@@ -253,7 +256,10 @@ func TestConcurrentBatchesCountTowardsTheUnflushedLimit(t *testing.T) {
 			collection := proto.CloneOf(f.collection)
 			collection.Id += index
 			f.appendMutationTo(collection.Id, record.Mutation{Operation: record.Insert, Rows: rows})
-			directive.Replicas = append(directive.Replicas, &seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest})
+			directive.Replicas = append(
+				directive.Replicas,
+				&seguepb.ReplicaAssignment{Collection: collection, Manifest: manifest},
+			)
 		}
 		f.component.ApplyDirective(directive)
 		time.Sleep(5 * time.Second)

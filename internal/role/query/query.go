@@ -125,7 +125,15 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			held, err = startReplica(
 				ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, c.unflushed, assignment, c.reloadReplica)
 			if err != nil {
-				c.env.Logger.Error("invalid replica assignment", "collection", key.collectionID, "shard", key.shardID, "error", err)
+				c.env.Logger.Error(
+					"invalid replica assignment",
+					"collection",
+					key.collectionID,
+					"shard",
+					key.shardID,
+					"error",
+					err,
+				)
 				continue
 			}
 			held.background = background

@@ -63,11 +63,19 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 		var err error
 		f.mirror, err = catalog.LoadMirror(t.Context(), catalog.New(store), 1)
 		require.NoError(t, err)
-		f.collection, err = f.mirror.UpdateCollection(t.Context(), collectionID, func(collection *seguepb.CollectionRecord) error {
-			collection.Id, collection.Shards = collectionID, []*seguepb.Shard{{Range: wholeRange}}
-			collection.Schema = &seguepb.Schema{Fields: []*seguepb.Field{{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true}}}
-			return nil
-		})
+		f.collection, err = f.mirror.UpdateCollection(
+			t.Context(),
+			collectionID,
+			func(collection *seguepb.CollectionRecord) error {
+				collection.Id, collection.Shards = collectionID, []*seguepb.Shard{{Range: wholeRange}}
+				collection.Schema = &seguepb.Schema{
+					Fields: []*seguepb.Field{
+						{Id: 100, Name: "id", Type: seguepb.DataType_DATA_TYPE_INT64, PrimaryKey: true},
+					},
+				}
+				return nil
+			},
+		)
 		require.NoError(t, err)
 		_, err = f.mirror.UpdateDirectory(t.Context(), func(directory *seguepb.Directory) error {
 			directory.Collections = map[string]uint64{"items": collectionID}
@@ -77,14 +85,23 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 
 		started := time.Now()
 		env := &node.Env{Logger: slog.New(slog.DiscardHandler), Catalog: catalog.New(f.nodeStore), Codecs: codec.Set{
-			Segments: format.Codecs[segment.Codec]{segmentv1.Codec{}}, Records: format.Codecs[record.Codec]{recordv1.Codec{}},
-			Indexes: format.Codecs[index.Codec]{indexv1.Codec{}}, Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
+			Segments: format.Codecs[segment.Codec]{
+				segmentv1.Codec{},
+			},
+			Records: format.Codecs[record.Codec]{recordv1.Codec{}},
+			Indexes: format.Codecs[index.Codec]{
+				indexv1.Codec{},
+			},
+			Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
 		}}
 		env.Store = f.nodeStore
 		env.Cache, err = filecache.New(t.TempDir(), f.nodeStore, env.Logger)
 		require.NoError(t, err)
 		env.Log = wal.NewClient(wal.ClientConfig{
-			Store: f.nodeStore, Catalog: env.Catalog, Logger: env.Logger, Clock: func() time.Duration { return time.Since(started) },
+			Store:   f.nodeStore,
+			Catalog: env.Catalog,
+			Logger:  env.Logger,
+			Clock:   func() time.Duration { return time.Since(started) },
 		})
 		f.component = New(env).(*component)
 		configure(f.component)
@@ -120,11 +137,19 @@ func (f *fixture) commitManifest(segments segment.Codec) *seguepb.Manifest {
 		}
 		files, err := segments.Encode(f.collection.GetSchema(), rows)
 		require.NoError(f.t, err)
-		flushed := &seguepb.Segment{Id: catalog.NewAttemptID(1), RowCount: uint64(rows.Len()), DeletesAppliedSequence: f.logEnd, Range: wholeRange}
+		flushed := &seguepb.Segment{
+			Id:                     catalog.NewAttemptID(1),
+			RowCount:               uint64(rows.Len()),
+			DeletesAppliedSequence: f.logEnd,
+			Range:                  wholeRange,
+		}
 		for _, file := range files {
 			key := catalog.FormatDataKey(collectionID, flushed.GetId(), file.Suffix)
 			require.NoError(f.t, objstore.Create(f.t.Context(), f.store, key, file.Data, nil))
-			flushed.Files = append(flushed.Files, catalog.NewFileReference(key, format.KindSegment, segments.Version(), file.Data))
+			flushed.Files = append(
+				flushed.Files,
+				catalog.NewFileReference(key, format.KindSegment, segments.Version(), file.Data),
+			)
 		}
 		contents.Segments = append(contents.Segments, flushed)
 	}
@@ -145,7 +170,9 @@ func (f *fixture) trimLog() {
 }
 
 func (f *fixture) assignManifest(manifest *seguepb.Manifest) {
-	f.component.ApplyDirective(&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{Collection: f.collection, Manifest: manifest}}})
+	f.component.ApplyDirective(
+		&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{Collection: f.collection, Manifest: manifest}}},
+	)
 	time.Sleep(2 * time.Second)
 }
 
@@ -227,7 +254,9 @@ func TestStrongReadSeesAWriteThatWasNotPushed(t *testing.T) {
 func TestIsolatedReplicaRefusesBeforeItIsFiveSecondsStale(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
-		f.nodeStore.SetInterceptor(func(context.Context, objstore.Request, func() error) error { return errors.New("unreachable") })
+		f.nodeStore.SetInterceptor(
+			func(context.Context, objstore.Request, func() error) error { return errors.New("unreachable") },
+		)
 		f.appendChunk(recordv1.Codec{})
 		time.Sleep(wal.MaxStaleness)
 		f.requireRefusal("")

@@ -21,7 +21,11 @@ func TestNodeRestoresOnlyAFileThatItHasCached(t *testing.T) {
 		manifest := f.commitManifest(segmentv1.Codec{})
 		f.assignManifest(manifest)
 		f.requireRowCount(true, 1)
-		ctx, restorer, files := f.t.Context(), fileRestorer{env: f.component.env}, catalog.ListFiles(manifest.GetContents())
+		ctx, restorer, files := f.t.Context(), fileRestorer{
+			env: f.component.env,
+		}, catalog.ListFiles(
+			manifest.GetContents(),
+		)
 		missing, corrupt := files[0], files[1]
 		for _, key := range []string{uncached.GetKey(), missing.GetKey(), corrupt.GetKey()} {
 			require.NoError(f.t, f.store.Delete(ctx, key))

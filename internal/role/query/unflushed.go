@@ -136,7 +136,8 @@ func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) e
 // below the limit.
 func (l *unflushedLimiter) checkCapacity(held *replica, byteCount int64) (hasCapacity bool) {
 	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
-	if growthBytes >= measurementStepBytes && l.budget.CheckContiguousCapacity(l.reservedGrowthBytes.Load()+growthBytes) != nil {
+	if growthBytes >= measurementStepBytes &&
+		l.budget.CheckContiguousCapacity(l.reservedGrowthBytes.Load()+growthBytes) != nil {
 		return false
 	}
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()

@@ -62,7 +62,12 @@ func (a *attempt) prepareTask(ctx context.Context) error {
 	}
 	if a.task.GetCopy() == nil && a.task.GetTrain() == nil {
 		if hashRange := a.task.GetShard().GetRange(); hashRange.GetStart() >= hashRange.GetEnd() {
-			return fmt.Errorf("%w: shard.range [%d, %d) is empty", ErrInvalidTask, hashRange.GetStart(), hashRange.GetEnd())
+			return fmt.Errorf(
+				"%w: shard.range [%d, %d) is empty",
+				ErrInvalidTask,
+				hashRange.GetStart(),
+				hashRange.GetEnd(),
+			)
 		}
 		if err := a.selectOutputCodecs(); err != nil {
 			return err
@@ -93,7 +98,10 @@ func (a *attempt) checkInputVersions() error {
 	for _, file := range catalog.ListFiles(a.task.GetInputs()) {
 		kind := format.Kind(file.GetKind())
 		versions := ranges[kind.String()]
-		if err := (format.Range{Min: versions.GetMin(), Max: versions.GetMax()}).Check(kind, file.GetVersion()); err != nil {
+		if err := (format.Range{Min: versions.GetMin(), Max: versions.GetMax()}).Check(
+			kind,
+			file.GetVersion(),
+		); err != nil {
 			return fmt.Errorf("%s: %w", file.GetKey(), err)
 		}
 	}
@@ -138,7 +146,10 @@ func (a *attempt) releaseInputs() {
 // loadCodebook leaves the file in the cache, because every task of the collection needs it. It draws
 // on the budget after the download: a flush that needs the same file waits for that download, and
 // must not wait for the budget.
-func (a *attempt) loadCodebook(ctx context.Context, reference *seguepb.CodebookReference) (decoded *ivf.Codebook, err error) {
+func (a *attempt) loadCodebook(
+	ctx context.Context,
+	reference *seguepb.CodebookReference,
+) (decoded *ivf.Codebook, err error) {
 	var downloadedBytes atomic.Int64
 	file, err := a.files.Open(ctx, reference.GetFile(), func(_ context.Context, byteCount int) error {
 		downloadedBytes.Add(int64(byteCount))
@@ -161,8 +172,16 @@ func (a *attempt) loadCodebook(ctx context.Context, reference *seguepb.CodebookR
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", reference.GetFile().GetKey(), err)
 	}
-	if dimension := int(schema.FindField(a.schema, reference.GetFieldId()).GetDimension()); decoded.Dimension() != dimension {
-		return nil, format.NewCorruptError(format.KindCodebook, "%s has dimension %d, expected %d", reference.GetFile().GetKey(), decoded.Dimension(), dimension)
+	if dimension := int(
+		schema.FindField(a.schema, reference.GetFieldId()).GetDimension(),
+	); decoded.Dimension() != dimension {
+		return nil, format.NewCorruptError(
+			format.KindCodebook,
+			"%s has dimension %d, expected %d",
+			reference.GetFile().GetKey(),
+			decoded.Dimension(),
+			dimension,
+		)
 	}
 	return decoded, nil
 }

@@ -59,7 +59,9 @@ func TestTaskCommitsNoBytesThatChangedInTheCache(t *testing.T) {
 
 				task := f.newRewriteTask()
 				if operation == "copy" {
-					task.Operation = &seguepb.Task_Copy{Copy: &seguepb.CopyTask{Files: []*seguepb.FileReference{reference}}}
+					task.Operation = &seguepb.Task_Copy{
+						Copy: &seguepb.CopyTask{Files: []*seguepb.FileReference{reference}},
+					}
 				}
 				_, err = f.worker.RunTask(t.Context(), task)
 				require.ErrorIs(t, err, filecache.ErrDamaged)

@@ -43,13 +43,20 @@ type memoryLog struct {
 	end, trimPoint uint64
 }
 
-func (l *memoryLog) ReadRange(_ context.Context, _ wal.Selector, from, end uint64, deliver func(wal.Batch) error) error {
+func (l *memoryLog) ReadRange(
+	_ context.Context,
+	_ wal.Selector,
+	from, end uint64,
+	deliver func(wal.Batch) error,
+) error {
 	if from < min(end, l.trimPoint) {
 		return &wal.TrimmedError{Sequence: from, TrimPoint: l.trimPoint}
 	}
-	return deliver(wal.Batch{EndSequence: end, Entries: slices.DeleteFunc(slices.Clone(l.entries), func(entry wal.Entry) bool {
-		return entry.Position.Sequence() < from || entry.Position.Sequence() >= end
-	})})
+	return deliver(
+		wal.Batch{EndSequence: end, Entries: slices.DeleteFunc(slices.Clone(l.entries), func(entry wal.Entry) bool {
+			return entry.Position.Sequence() < from || entry.Position.Sequence() >= end
+		})},
+	)
 }
 
 // countingStore counts the bytes that are read and written.
@@ -89,14 +96,26 @@ func newFixture(t testing.TB, seed int, collectionSchema *seguepb.Schema) *fixtu
 		t: t, random: columnartest.NewRandom(seed), store: objstore.NewMemory(), cacheDirectory: t.TempDir(),
 		log: &memoryLog{end: 1}, liveRows: map[string]string{},
 		template: &seguepb.Task{
-			Collection: &seguepb.CollectionRecord{Id: 7, Schema: collectionSchema}, WriteGeneration: 1,
-			Shard: &seguepb.Shard{Id: 1, Range: &seguepb.HashRange{End: schema.HashSpace}}, Inputs: &seguepb.ShardContents{FlushSequence: 1},
+			Collection:      &seguepb.CollectionRecord{Id: 7, Schema: collectionSchema},
+			WriteGeneration: 1,
+			Shard: &seguepb.Shard{
+				Id:    1,
+				Range: &seguepb.HashRange{End: schema.HashSpace},
+			},
+			Inputs: &seguepb.ShardContents{FlushSequence: 1},
 		},
 	}
 	f.transfers = &countingStore{Store: f.store}
 	env := &node.Env{
-		Registration: &seguepb.NodeRegistration{Capabilities: []string{node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex}},
-		Logger:       slog.New(slog.DiscardHandler), Store: f.transfers, Catalog: catalog.New(f.store.NewClient()), Codecs: allCodecs,
+		Registration: &seguepb.NodeRegistration{
+			Capabilities: []string{node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex},
+		},
+		Logger: slog.New(
+			slog.DiscardHandler,
+		),
+		Store:   f.transfers,
+		Catalog: catalog.New(f.store.NewClient()),
+		Codecs:  allCodecs,
 	}
 	var err error
 	env.Cache, err = filecache.New(f.cacheDirectory, env.Store, env.Logger)
@@ -130,7 +149,13 @@ func (f *fixture) getSchema() *seguepb.Schema { return f.template.GetCollection(
 func (f *fixture) appendRecord(operation record.Operation, rowCount, keyCount int) {
 	rows := columnartest.FillRows(f.random, f.getSchema(), record.NewBatch(f.getSchema(), operation), rowCount)
 	rows[0] = schema.NewColumn(schema.FindPrimaryKey(f.getSchema()))
-	positions, start := column.Column{FieldID: schema.PositionFieldID, Width: 8}, schema.MakePosition(f.log.end, 1+f.random.IntN(100))
+	positions, start := column.Column{
+		FieldID: schema.PositionFieldID,
+		Width:   8,
+	}, schema.MakePosition(
+		f.log.end,
+		1+f.random.IntN(100),
+	)
 	for row := range rowCount {
 		rows[0].Append(fmt.Appendf(nil, "%08d", f.random.IntN(keyCount)))
 		positions.AppendInt64(int64(start) + int64(row))
@@ -138,7 +163,10 @@ func (f *fixture) appendRecord(operation record.Operation, rowCount, keyCount in
 	recordCodec := allCodecs.Records[f.random.IntN(2)]
 	data, err := recordCodec.Encode(f.getSchema(), record.Mutation{Operation: operation, Rows: rows})
 	require.NoError(f.t, err)
-	f.log.entries = append(f.log.entries, wal.Entry{Position: start, RowCount: rowCount, Version: recordCodec.Version(), Data: data})
+	f.log.entries = append(
+		f.log.entries,
+		wal.Entry{Position: start, RowCount: rowCount, Version: recordCodec.Version(), Data: data},
+	)
 	f.log.end++
 	for row, text := range columnartest.FormatRows(append(rows, positions)) {
 		if key := string(rows[0].Bytes(row)); operation == record.Delete {
@@ -197,7 +225,9 @@ func countRows(segments []*seguepb.Segment) (rowCount uint64) {
 func (f *fixture) commitFlush() *seguepb.TaskResult {
 	result, contents := f.runTask(f.newFlushTask()), f.template.GetInputs()
 	contents.Segments = append(contents.Segments, result.GetSegments()...)
-	contents.TombstoneFiles, contents.FlushSequence = append(contents.TombstoneFiles, result.GetTombstoneFiles()...), f.log.end
+	contents.TombstoneFiles, contents.FlushSequence = append(
+		contents.TombstoneFiles,
+		result.GetTombstoneFiles()...), f.log.end
 	return result
 }
 
@@ -226,7 +256,9 @@ func (f *fixture) commitCodebook(fieldID uint32, collectionRowCount uint64) {
 	schema.FindField(f.getSchema(), fieldID).Metric = seguepb.Metric_METRIC_L2
 	task := f.newTask()
 	task.Operation = &seguepb.Task_Train{Train: &seguepb.TrainTask{
-		FieldId: fieldID, CodebookId: uint64(len(collection.GetCodebooks()) + 1), CollectionRowCount: collectionRowCount,
+		FieldId:            fieldID,
+		CodebookId:         uint64(len(collection.GetCodebooks()) + 1),
+		CollectionRowCount: collectionRowCount,
 	}}
 	trained := f.runTask(task).GetCodebook()
 	if previous := schema.FindActiveCodebook(collection, fieldID); previous != nil {
@@ -239,7 +271,18 @@ func (f *fixture) commitCodebook(fieldID uint32, collectionRowCount uint64) {
 func (f *fixture) readFile(reference *seguepb.FileReference) []byte {
 	data, _, err := f.store.Get(f.t.Context(), reference.GetKey())
 	require.NoError(f.t, err)
-	require.True(f.t, proto.Equal(reference, catalog.NewFileReference(reference.GetKey(), format.Kind(reference.GetKind()), reference.GetVersion(), data)))
+	require.True(
+		f.t,
+		proto.Equal(
+			reference,
+			catalog.NewFileReference(
+				reference.GetKey(),
+				format.Kind(reference.GetKind()),
+				reference.GetVersion(),
+				data,
+			),
+		),
+	)
 	return data
 }
 
@@ -266,7 +309,9 @@ func (f *fixture) readSegment(stored *seguepb.Segment) column.Batch {
 }
 
 func (f *fixture) readLists(reference *seguepb.IndexReference) ([]uint32, *ivf.Codebook) {
-	decoded, err := codebook.Decode(f.readFile(f.template.GetCollection().GetCodebooks()[reference.GetCodebookId()-1].GetFile()))
+	decoded, err := codebook.Decode(
+		f.readFile(f.template.GetCollection().GetCodebooks()[reference.GetCodebookId()-1].GetFile()),
+	)
 	require.NoError(f.t, err)
 	opened, err := allCodecs.Indexes[reference.GetFile().GetVersion()-1].Open(f.readFile(reference.GetFile()), decoded)
 	require.NoError(f.t, err)
@@ -295,7 +340,10 @@ func (f *fixture) requireModelRows() {
 		}
 		rows := f.readSegment(stored)
 		for row, text := range columnartest.FormatRows(rows) {
-			if key := string(rows.Keys().Bytes(row)); isInShard(key) && schema.Position(rows[len(rows)-1].Int64(row)) >= latestPositions[key] {
+			if key := string(
+				rows.Keys().Bytes(row),
+			); isInShard(key) &&
+				schema.Position(rows[len(rows)-1].Int64(row)) >= latestPositions[key] {
 				actual = append(actual, text)
 			}
 		}
@@ -306,8 +354,13 @@ func (f *fixture) requireModelRows() {
 
 // replaceIndex gives a segment an index of version 1 with the given lists.
 func (f *fixture) replaceIndex(stored *seguepb.Segment, trained *ivf.Codebook, lists []uint32) {
-	vectors := column.NewVectors(column.Cast[float32](f.readSegment(stored).Find(embeddingFieldID).Data), trained.Dimension())
-	data, err := allCodecs.Indexes[0].Encode(rabitq.BuildInput{Codebook: trained.Codebook, Vectors: vectors, Lists: lists})
+	vectors := column.NewVectors(
+		column.Cast[float32](f.readSegment(stored).Find(embeddingFieldID).Data),
+		trained.Dimension(),
+	)
+	data, err := allCodecs.Indexes[0].Encode(
+		rabitq.BuildInput{Codebook: trained.Codebook, Vectors: vectors, Lists: lists},
+	)
 	require.NoError(f.t, err)
 	require.NoError(f.t, objstore.Create(f.t.Context(), f.store, "replaced.index", data, nil))
 	stored.Indexes[0].File = catalog.NewFileReference("replaced.index", format.KindIndex, 1, data)

@@ -33,7 +33,12 @@ type logPart struct {
 func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	endSequence := a.task.GetFlush().GetEndSequence()
 	if start := a.task.GetInputs().GetFlushSequence(); endSequence < start {
-		return nil, fmt.Errorf("%w: flush.end_sequence %d is below inputs.flush_sequence %d", ErrInvalidTask, endSequence, start)
+		return nil, fmt.Errorf(
+			"%w: flush.end_sequence %d is below inputs.flush_sequence %d",
+			ErrInvalidTask,
+			endSequence,
+			start,
+		)
 	}
 	groups, err := a.readLogEntries(ctx, endSequence)
 	if err != nil || len(groups) == 0 {
@@ -92,16 +97,22 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (groups [][]wal.Entry, err error) {
 	shard, groupBytes := a.task.GetShard(), logPartBytes
 	selector := wal.Selector{Log: shard.GetLog(), CollectionID: a.task.GetCollection().GetId(), Range: shard.GetRange()}
-	err = a.log.ReadRange(ctx, selector, a.task.GetInputs().GetFlushSequence(), endSequence, func(batch wal.Batch) error {
-		for _, entry := range batch.Entries {
-			if groupBytes >= logPartBytes {
-				groups, groupBytes = append(groups, nil), 0
+	err = a.log.ReadRange(
+		ctx,
+		selector,
+		a.task.GetInputs().GetFlushSequence(),
+		endSequence,
+		func(batch wal.Batch) error {
+			for _, entry := range batch.Entries {
+				if groupBytes >= logPartBytes {
+					groups, groupBytes = append(groups, nil), 0
+				}
+				groups[len(groups)-1] = append(groups[len(groups)-1], entry)
+				groupBytes += len(entry.Data)
 			}
-			groups[len(groups)-1] = append(groups[len(groups)-1], entry)
-			groupBytes += len(entry.Data)
-		}
-		return nil
-	})
+			return nil
+		},
+	)
 	return groups, err
 }
 
@@ -112,10 +123,20 @@ func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
 	for index, entry := range entries {
 		mutation, err := record.Decode(a.env.Codecs.Records, a.schema, entry.Data)
 		if err == nil && mutation.Rows.Len() != entry.RowCount {
-			err = format.NewCorruptError(format.KindRecord, "row count is %d, and its chunk states %d", mutation.Rows.Len(), entry.RowCount)
+			err = format.NewCorruptError(
+				format.KindRecord,
+				"row count is %d, and its chunk states %d",
+				mutation.Rows.Len(),
+				entry.RowCount,
+			)
 		}
 		if err != nil {
-			return logPart{}, fmt.Errorf("log %d, sequence %d: %w", a.task.GetShard().GetLog(), entry.Position.Sequence(), err)
+			return logPart{}, fmt.Errorf(
+				"log %d, sequence %d: %w",
+				a.task.GetShard().GetLog(),
+				entry.Position.Sequence(),
+				err,
+			)
 		}
 		if mutations[index] = mutation; mutation.Operation != record.Delete {
 			putCount += entry.RowCount

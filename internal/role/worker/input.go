@@ -92,7 +92,12 @@ func (a *attempt) openSegment(input *seguepb.Segment, objects []segment.Object) 
 		return nil, err
 	}
 	if uint64(reader.RowCount()) != input.GetRowCount() {
-		return nil, format.NewCorruptError(format.KindSegment, "row count is %d, and the manifest states %d", reader.RowCount(), input.GetRowCount())
+		return nil, format.NewCorruptError(
+			format.KindSegment,
+			"row count is %d, and the manifest states %d",
+			reader.RowCount(),
+			input.GetRowCount(),
+		)
 	}
 	return reader, nil
 }
@@ -107,7 +112,10 @@ func (a *attempt) readKeys(reader segment.Reader) (keys column.Column, positions
 }
 
 // visitSegments calls visit concurrently for each input segment, and names the segment in an error.
-func (a *attempt) visitSegments(ctx context.Context, visit func(ctx context.Context, index int, input *seguepb.Segment) error) error {
+func (a *attempt) visitSegments(
+	ctx context.Context,
+	visit func(ctx context.Context, index int, input *seguepb.Segment) error,
+) error {
 	inputs := a.task.GetInputs().GetSegments()
 	return runConcurrently(ctx, len(inputs), transferConcurrency, func(ctx context.Context, index int) error {
 		if err := visit(ctx, index, inputs[index]); err != nil {

@@ -19,10 +19,13 @@ func TestOnlyThePoolsJobsRunAtLowerPriority(t *testing.T) {
 	normalNice, err := readThreadNice()
 	require.NoError(t, err)
 	jobNices := make([]int, 100)
-	require.NoError(t, newThreadPool(4, backgroundNiceIncrement).runJobs(t.Context(), len(jobNices), func(index int) (err error) {
-		jobNices[index], err = readThreadNice()
-		return err
-	}))
+	require.NoError(
+		t,
+		newThreadPool(4, backgroundNiceIncrement).runJobs(t.Context(), len(jobNices), func(index int) (err error) {
+			jobNices[index], err = readThreadNice()
+			return err
+		}),
+	)
 	for _, jobNice := range jobNices {
 		require.Equal(t, min(normalNice+backgroundNiceIncrement, 19), jobNice)
 		otherNice := make(chan int)

@@ -34,7 +34,12 @@ func (a *attempt) rewriteSegments(ctx context.Context) (*seguepb.TaskResult, err
 	return a.writeRun(ctx, fields, sources, a.task.GetInputs().GetFlushSequence())
 }
 
-func (a *attempt) loadSegmentSource(ctx context.Context, input *seguepb.Segment, fields []indexedField, tombstones *keyindex.Tombstones) (*rowSource, error) {
+func (a *attempt) loadSegmentSource(
+	ctx context.Context,
+	input *seguepb.Segment,
+	fields []indexedField,
+	tombstones *keyindex.Tombstones,
+) (*rowSource, error) {
 	reader, err := a.openMappedSegment(ctx, input)
 	if err != nil {
 		return nil, err
@@ -72,7 +77,11 @@ func (a *attempt) loadSegmentSource(ctx context.Context, input *seguepb.Segment,
 }
 
 // readStoredLists returns the list of each row of input, or nil if input has no index under field's codebook.
-func (a *attempt) readStoredLists(ctx context.Context, input *seguepb.Segment, field indexedField) (lists []uint32, err error) {
+func (a *attempt) readStoredLists(
+	ctx context.Context,
+	input *seguepb.Segment,
+	field indexedField,
+) (lists []uint32, err error) {
 	position := slices.IndexFunc(input.GetIndexes(), func(stored *seguepb.IndexReference) bool {
 		return stored.GetFieldId() == field.reference.GetFieldId() && stored.GetCodebookId() == field.reference.GetId()
 	})
@@ -94,7 +103,13 @@ func (a *attempt) readStoredLists(ctx context.Context, input *seguepb.Segment, f
 			return fmt.Errorf("%s: %w", file.GetKey(), err)
 		}
 		if uint64(index.RowCount()) != input.GetRowCount() {
-			return format.NewCorruptError(format.KindIndex, "%s has %d rows, expected %d", file.GetKey(), index.RowCount(), input.GetRowCount())
+			return format.NewCorruptError(
+				format.KindIndex,
+				"%s has %d rows, expected %d",
+				file.GetKey(),
+				index.RowCount(),
+				input.GetRowCount(),
+			)
 		}
 		lists = index.AppendLists(make([]uint32, 0, index.RowCount()))
 		return nil

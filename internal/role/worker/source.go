@@ -71,7 +71,10 @@ func (a *attempt) assignLists(ctx context.Context, fields []indexedField, source
 			source.lists[fieldIndex] = make([]uint32, source.rowCount)
 			for firstRow := 0; firstRow < source.rowCount; firstRow += assignmentBlockRows {
 				lists := source.lists[fieldIndex][firstRow:min(firstRow+assignmentBlockRows, source.rowCount)]
-				jobs = append(jobs, func() { field.codebook.Assign(source.vectors[field.columnIndex], firstRow, lists) })
+				jobs = append(
+					jobs,
+					func() { field.codebook.Assign(source.vectors[field.columnIndex], firstRow, lists) },
+				)
 			}
 		}
 	}

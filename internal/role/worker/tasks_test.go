@@ -61,7 +61,12 @@ func TestRandomTaskSequencesKeepEveryLiveRowOnceWithItsPosition(t *testing.T) {
 			require.EqualValues(t, len(f.liveRows), countRows(f.template.GetInputs().GetSegments()))
 			cached, err := os.ReadDir(f.cacheDirectory)
 			require.NoError(t, err)
-			require.LessOrEqual(t, len(cached), len(f.template.GetCollection().GetCodebooks()), "only codebooks stay in the cache")
+			require.LessOrEqual(
+				t,
+				len(cached),
+				len(f.template.GetCollection().GetCodebooks()),
+				"only codebooks stay in the cache",
+			)
 		})
 	}
 }
@@ -81,12 +86,20 @@ func TestARewriteCutsASortedRunAtListBoundariesAndKeepsEachRowsList(t *testing.T
 			reference := stored.GetIndexes()[0]
 			lists, codebook := f.readLists(reference)
 			require.True(t, slices.IsSorted(lists))
-			require.Equal(t, [2]uint32{lists[0], lists[len(lists)-1] + 1}, [2]uint32{reference.GetFirstList(), reference.GetEndList()})
+			require.Equal(
+				t,
+				[2]uint32{lists[0], lists[len(lists)-1] + 1},
+				[2]uint32{reference.GetFirstList(), reference.GetEndList()},
+			)
 			require.GreaterOrEqual(t, reference.GetFirstList(), previousEnd)
 			require.Greater(t, reference.GetSquaredListRowCount(), stored.GetRowCount())
 			previousEnd = reference.GetEndList()
 			assigned := make([]uint32, len(lists))
-			codebook.Assign(column.NewVectors(column.Cast[float32](f.readSegment(stored).Find(embeddingFieldID).Data), 16), 0, assigned)
+			codebook.Assign(
+				column.NewVectors(column.Cast[float32](f.readSegment(stored).Find(embeddingFieldID).Data), 16),
+				0,
+				assigned,
+			)
 			require.Equal(t, assigned, lists)
 		}
 		f.requireModelRows()
@@ -109,7 +122,11 @@ func TestConversionDoesNotReassignRows(t *testing.T) {
 	require.Len(t, converted, 1, "an input of at most 1.5 times the target stays one segment")
 	convertedLists, _ := f.readLists(converted[0].GetIndexes()[0])
 	require.Equal(t, lists, convertedLists)
-	require.Equal(t, columnartest.FormatRows(f.readSegment(stored)), columnartest.FormatRows(f.readSegment(converted[0])))
+	require.Equal(
+		t,
+		columnartest.FormatRows(f.readSegment(stored)),
+		columnartest.FormatRows(f.readSegment(converted[0])),
+	)
 }
 
 func TestSplitRowsKeepsEveryRowAndBoundsAPartWhateverTheListSizes(t *testing.T) {
@@ -182,7 +199,12 @@ func TestTrainingReadsOnlyItsSample(t *testing.T) {
 		}
 		f.transfers.byteCount.Store(0)
 		current := attempt{worker: f.worker, task: f.template, schema: f.getSchema()}
-		reads, readRows, err := current.openSample(t.Context(), schema.FindField(f.getSchema(), embeddingFieldID), 200, f.random)
+		reads, readRows, err := current.openSample(
+			t.Context(),
+			schema.FindField(f.getSchema(), embeddingFieldID),
+			200,
+			f.random,
+		)
 		require.NoError(t, err)
 		var sample []float32
 		for _, read := range reads {
@@ -227,7 +249,11 @@ func TestACopyHasTheSameBytesInTheTasksCollection(t *testing.T) {
 	f := newFlushedFixture(t, 4, 100)
 	task := f.newTask()
 	files := catalog.ListFiles(task.GetInputs())
-	task.Collection, task.Operation = &seguepb.CollectionRecord{Id: 8}, &seguepb.Task_Copy{Copy: &seguepb.CopyTask{Files: files}}
+	task.Collection, task.Operation = &seguepb.CollectionRecord{
+		Id: 8,
+	}, &seguepb.Task_Copy{
+		Copy: &seguepb.CopyTask{Files: files},
+	}
 	copies := f.runTask(task).GetCopies()
 	require.Len(t, copies, len(files))
 	for index, copied := range copies {

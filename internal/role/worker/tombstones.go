@@ -22,7 +22,11 @@ func needsTombstones(input *seguepb.Segment, endSequence uint64) bool {
 func (a *attempt) loadTombstones(ctx context.Context) (merged *keyindex.Tombstones, err error) {
 	inputs, keepAll := a.task.GetInputs(), a.task.GetMergeTombstones().GetKeepAll()
 	files := slices.DeleteFunc(slices.Clone(inputs.GetTombstoneFiles()), func(file *seguepb.TombstoneFile) bool {
-		return !keepAll && !slices.ContainsFunc(inputs.GetSegments(), func(input *seguepb.Segment) bool { return needsTombstones(input, file.GetEndSequence()) })
+		return !keepAll &&
+			!slices.ContainsFunc(
+				inputs.GetSegments(),
+				func(input *seguepb.Segment) bool { return needsTombstones(input, file.GetEndSequence()) },
+			)
 	})
 	streams := make([]tombstone.Stream, len(files))
 	err = runConcurrently(ctx, len(files), 2*transferConcurrency, func(ctx context.Context, index int) error {
@@ -58,8 +62,14 @@ func (a *attempt) openTombstones(file *seguepb.TombstoneFile, data []byte) (tomb
 	}
 	keyWidth := schema.NewColumn(schema.FindPrimaryKey(a.schema)).Width
 	if uint64(stream.Count) != file.GetTombstoneCount() || stream.Layout.Width != keyWidth {
-		return stream, format.NewCorruptError(format.KindTombstone, "file has %d keys of width %d, expected %d of width %d",
-			stream.Count, stream.Layout.Width, file.GetTombstoneCount(), keyWidth)
+		return stream, format.NewCorruptError(
+			format.KindTombstone,
+			"file has %d keys of width %d, expected %d of width %d",
+			stream.Count,
+			stream.Layout.Width,
+			file.GetTombstoneCount(),
+			keyWidth,
+		)
 	}
 	return stream, nil
 }
@@ -108,7 +118,10 @@ func (a *attempt) mergeTombstones(ctx context.Context) (*seguepb.TaskResult, err
 	}
 	// A coordinator accepts only one output. The inputs stay valid until the rewrites of their segments retire them.
 	if len(sets) > 1 {
-		return nil, fmt.Errorf("the keys of the merged tombstones exceed the limit of %d bytes per file", a.maxColumnBytes)
+		return nil, fmt.Errorf(
+			"the keys of the merged tombstones exceed the limit of %d bytes per file",
+			a.maxColumnBytes,
+		)
 	}
 	files, err := a.writeTombstones(ctx, sets, endSequence)
 	return &seguepb.TaskResult{TombstoneFiles: files}, err

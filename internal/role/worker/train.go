@@ -65,7 +65,8 @@ func planSample(segmentRowCounts []int, sampleCount, rowBytes int, random *rand.
 			row := sampleIndex + skipped - segmentStart
 			if len(reads) > 0 {
 				last := &reads[len(reads)-1]
-				if last.segment == segmentIndex && row-last.rows[len(last.rows)-1] <= maxGap && (row-last.rows[0])*rowBytes < denseReadBytes {
+				if last.segment == segmentIndex && row-last.rows[len(last.rows)-1] <= maxGap &&
+					(row-last.rows[0])*rowBytes < denseReadBytes {
 					last.rows = append(last.rows, row)
 					continue
 				}
@@ -80,7 +81,12 @@ func planSample(segmentRowCounts []int, sampleCount, rowBytes int, random *rand.
 type sampleReader func(read sampleRead) ([]float32, error)
 
 // openSample plans the reads of sampleCount vectors of field, in random order. Deleted rows are sampled like live ones.
-func (a *attempt) openSample(ctx context.Context, field *seguepb.Field, sampleCount int, random *rand.Rand) ([]sampleRead, sampleReader, error) {
+func (a *attempt) openSample(
+	ctx context.Context,
+	field *seguepb.Field,
+	sampleCount int,
+	random *rand.Rand,
+) ([]sampleRead, sampleReader, error) {
 	inputs, dimension := a.task.GetInputs().GetSegments(), int(field.GetDimension())
 	readers, rowCounts := make([]segment.Reader, len(inputs)), make([]int, len(inputs))
 	err := a.visitSegments(ctx, func(_ context.Context, index int, input *seguepb.Segment) (err error) {
@@ -97,8 +103,17 @@ func (a *attempt) openSample(ctx context.Context, field *seguepb.Field, sampleCo
 	return reads, func(read sampleRead) ([]float32, error) {
 		values, err := readers[read.segment].ReadVectorRange(field.GetId(), read.rows[0], read.rows[len(read.rows)-1]+1)
 		// A ranged read has no checksum. A damaged finite value costs some recall; another would spread to a centroid.
-		if err == nil && slices.ContainsFunc(values, func(value float32) bool { return !(math.Abs(float64(value)) <= math.MaxFloat32) }) {
-			err = format.NewCorruptError(format.KindSegment, "field %d has a value that is not finite near row %d", field.GetId(), read.rows[0])
+		if err == nil &&
+			slices.ContainsFunc(
+				values,
+				func(value float32) bool { return !(math.Abs(float64(value)) <= math.MaxFloat32) },
+			) {
+			err = format.NewCorruptError(
+				format.KindSegment,
+				"field %d has a value that is not finite near row %d",
+				field.GetId(),
+				read.rows[0],
+			)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("segment %s: %w", inputs[read.segment].GetId(), err)
@@ -115,7 +130,12 @@ func (a *attempt) openSample(ctx context.Context, field *seguepb.Field, sampleCo
 }
 
 // loadTrainer streams a sample into a new trainer, which holds it in a quarter of its size.
-func (a *attempt) loadTrainer(ctx context.Context, field *seguepb.Field, sampleCount int, config ivf.TrainConfig) (*ivf.Trainer, error) {
+func (a *attempt) loadTrainer(
+	ctx context.Context,
+	field *seguepb.Field,
+	sampleCount int,
+	config ivf.TrainConfig,
+) (*ivf.Trainer, error) {
 	reads, readRows, err := a.openSample(ctx, field, sampleCount, rand.New(rand.NewPCG(config.Seed, 0)))
 	if err != nil {
 		return nil, err
@@ -131,18 +151,23 @@ func (a *attempt) loadTrainer(ctx context.Context, field *seguepb.Field, sampleC
 	if err != nil {
 		return nil, err
 	}
-	return trainer, runConcurrently(ctx, len(reads), sampleConcurrency, func(ctx context.Context, index int) (err error) {
-		var values []float32
-		if index < len(pilotParts) {
-			values, pilotParts[index] = pilotParts[index], nil
-		} else if values, err = readRows(reads[index]); err != nil {
-			return err
-		}
-		return a.threads.runJob(ctx, func() error {
-			trainer.SetRows(reads[index].sampleIndex, values)
-			return nil
-		})
-	})
+	return trainer, runConcurrently(
+		ctx,
+		len(reads),
+		sampleConcurrency,
+		func(ctx context.Context, index int) (err error) {
+			var values []float32
+			if index < len(pilotParts) {
+				values, pilotParts[index] = pilotParts[index], nil
+			} else if values, err = readRows(reads[index]); err != nil {
+				return err
+			}
+			return a.threads.runJob(ctx, func() error {
+				trainer.SetRows(reads[index].sampleIndex, values)
+				return nil
+			})
+		},
+	)
 }
 
 // trainCodebook runs a TrainTask. The codebook in the result is not active.
@@ -153,27 +178,54 @@ func (a *attempt) trainCodebook(ctx context.Context) (*seguepb.TaskResult, error
 	}
 	field := schema.FindField(a.schema, train.GetFieldId())
 	if !schema.IsVector(field) || field.GetMetric() == seguepb.Metric_METRIC_UNSPECIFIED {
-		return nil, fmt.Errorf("%w: train.field_id %d is not a vector field with a metric", ErrInvalidTask, train.GetFieldId())
+		return nil, fmt.Errorf(
+			"%w: train.field_id %d is not a vector field with a metric",
+			ErrInvalidTask,
+			train.GetFieldId(),
+		)
 	}
 	if inputRowCount == 0 || train.GetCodebookId() == 0 {
-		return nil, fmt.Errorf("%w: the inputs have %d rows and train.codebook_id is %d, expected both to be positive", ErrInvalidTask, inputRowCount, train.GetCodebookId())
+		return nil, fmt.Errorf(
+			"%w: the inputs have %d rows and train.codebook_id is %d, expected both to be positive",
+			ErrInvalidTask,
+			inputRowCount,
+			train.GetCodebookId(),
+		)
 	}
 	config := ivf.TrainConfig{
-		Dimension: int(field.GetDimension()), Metric: field.GetMetric(), CollectionRowCount: max(int(train.GetCollectionRowCount()), 1),
-		ShardCount: len(a.task.GetCollection().GetShards()),
-		Seed:       a.task.GetCollection().GetId()<<32 ^ train.GetCodebookId(), Parallelism: cap(a.threads.slots), Go: a.threads.startJob,
+		Dimension: int(
+			field.GetDimension(),
+		),
+		Metric:             field.GetMetric(),
+		CollectionRowCount: max(int(train.GetCollectionRowCount()), 1),
+		ShardCount:         len(a.task.GetCollection().GetShards()),
+		Seed: a.task.GetCollection().
+			GetId()<<
+			32 ^ train.GetCodebookId(),
+		Parallelism: cap(a.threads.slots),
+		Go:          a.threads.startJob,
 	}
 	sampleCount := min(ivf.GetSampleRowCount(config.CollectionRowCount, config.Dimension), inputRowCount)
 	trainer, err := a.loadTrainer(ctx, field, sampleCount, config)
 	if err != nil {
 		return nil, err
 	}
-	reference := &seguepb.CodebookReference{Id: train.GetCodebookId(), FieldId: field.GetId(), Metric: config.Metric, TrainedRowCount: train.GetCollectionRowCount()}
+	reference := &seguepb.CodebookReference{
+		Id:              train.GetCodebookId(),
+		FieldId:         field.GetId(),
+		Metric:          config.Metric,
+		TrainedRowCount: train.GetCollectionRowCount(),
+	}
 	var file output
 	err = a.threads.runWithoutSlot(func() error {
 		trained, err := trainer.Train(ctx)
 		if err == nil {
-			file = a.newOutput(fmt.Sprintf("field-%d.codebook", field.GetId()), format.KindCodebook, codebook.Version, codebook.Encode(trained.Codebook))
+			file = a.newOutput(
+				fmt.Sprintf("field-%d.codebook", field.GetId()),
+				format.KindCodebook,
+				codebook.Version,
+				codebook.Encode(trained.Codebook),
+			)
 			reference.File, reference.ListCount = file.reference, uint32(trained.ListCount())
 		}
 		return err

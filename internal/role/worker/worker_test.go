@@ -59,7 +59,12 @@ func TestANodeRefusesAFormatForWhichItHasNoCodec(t *testing.T) {
 	flushTask := f.newFlushTask()
 	f.commitFlush()
 	f.transfers.byteCount.Store(0)
-	f.worker.env.Codecs = codec.Set{Segments: allCodecs.Segments[:1], Records: allCodecs.Records[:1], Indexes: allCodecs.Indexes[:1], Tombstones: allCodecs.Tombstones[:1]}
+	f.worker.env.Codecs = codec.Set{
+		Segments:   allCodecs.Segments[:1],
+		Records:    allCodecs.Records[:1],
+		Indexes:    allCodecs.Indexes[:1],
+		Tombstones: allCodecs.Tombstones[:1],
+	}
 	// With write generation 1, the unsupported versions are those of the records and the input segment.
 	for _, generation := range []uint32{0, 1, 2, 3} {
 		for _, task := range []*seguepb.Task{flushTask, f.newRewriteTask()} {
@@ -121,10 +126,14 @@ func TestAFailedOrAmbiguousUploadIsNeverASuccess(t *testing.T) {
 		result := f.runTask(task)
 		require.Greater(t, len(result.GetSegments()), uploadDepth)
 		for _, stored := range result.GetSegments() {
-			suffix := strings.TrimPrefix(stored.GetFiles()[0].GetKey(), catalog.FormatDataKey(7, task.GetAttemptId(), ""))
+			suffix := strings.TrimPrefix(
+				stored.GetFiles()[0].GetKey(),
+				catalog.FormatDataKey(7, task.GetAttemptId(), ""),
+			)
 			for _, isApplied := range []bool{false, true} {
 				f.store.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-					if request.Method != "PUT" || !strings.HasSuffix(request.Key, "-"+suffix) || strings.Contains(request.Key, task.GetAttemptId()) {
+					if request.Method != "PUT" || !strings.HasSuffix(request.Key, "-"+suffix) ||
+						strings.Contains(request.Key, task.GetAttemptId()) {
 						return apply()
 					}
 					if isApplied {
@@ -203,13 +212,27 @@ func TestAFlushReadsChunksFromTheBucketWhenTheLogHasNoOwner(t *testing.T) {
 		// The rows of another collection put the entry at the position that the model has.
 		precedingRowCount := uint32(entry.Position - schema.MakePosition(sequence, 0))
 		data, _ := chunk.EncodeData(chunk.Identity{Sequence: sequence}, nil, []*seguepb.LogRecord{
-			{CollectionId: 6, Range: hashRange, RowCount: precedingRowCount, Version: 1, Data: []byte("other collection")},
-			{CollectionId: 7, Range: hashRange, RowCount: uint32(entry.RowCount), Version: entry.Version, Data: entry.Data},
+			{
+				CollectionId: 6,
+				Range:        hashRange,
+				RowCount:     precedingRowCount,
+				Version:      1,
+				Data:         []byte("other collection"),
+			},
+			{
+				CollectionId: 7,
+				Range:        hashRange,
+				RowCount:     uint32(entry.RowCount),
+				Version:      entry.Version,
+				Data:         entry.Data,
+			},
 		})
 		require.NoError(t, objstore.Create(t.Context(), f.store, catalog.FormatChunkKey(0, sequence), data, nil))
 	}
 	env := f.worker.env
-	env.Log, env.Metrics = wal.NewClient(wal.ClientConfig{Store: f.store, Catalog: env.Catalog, Logger: env.Logger}), prometheus.NewRegistry()
+	env.Log, env.Metrics = wal.NewClient(
+		wal.ClientConfig{Store: f.store, Catalog: env.Catalog, Logger: env.Logger},
+	), prometheus.NewRegistry()
 	defer env.Log.Close()
 	component, err := New(env, Config{})
 	require.NoError(t, err)

@@ -22,7 +22,11 @@ func requireConsistentCandidates(t *testing.T, program *Program, table *Table, e
 		candidates := selection.AppendCandidates(nil)
 		slices.Sort(candidates)
 		require.Len(t, slices.Compact(slices.Clone(candidates)), len(candidates), text)
-		require.False(t, slices.ContainsFunc(candidates, func(row uint32) bool { return int(row) >= table.Columns.Len() }), text)
+		require.False(
+			t,
+			slices.ContainsFunc(candidates, func(row uint32) bool { return int(row) >= table.Columns.Len() }),
+			text,
+		)
 		require.False(t, slices.ContainsFunc(expected, func(row uint32) bool {
 			_, found := slices.BinarySearch(candidates, row)
 			return !found
@@ -92,7 +96,9 @@ func (y *countingYielder) Yield(context.Context) error {
 }
 
 func newCountingCheckpoint(t *testing.T, maxCount int) *preempt.Checkpoint {
-	checkpoint := preempt.NewCheckpoint(context.WithValue(t.Context(), preempt.YielderKey{}, &countingYielder{maxCount: maxCount}))
+	checkpoint := preempt.NewCheckpoint(
+		context.WithValue(t.Context(), preempt.YielderKey{}, &countingYielder{maxCount: maxCount}),
+	)
 	return &checkpoint
 }
 
@@ -131,7 +137,9 @@ func TestCandidatesAndSketchesIncludeEveryMatch(t *testing.T) {
 	rows := make([]testRow, rowCount+500)
 	for index := range rows {
 		rows[index] = testRow{
-			"id": 1<<60 + index, "age": random.IntN(3000) - 1500, "name": fmt.Sprintf("product-%04d", random.IntN(2000)),
+			"id":    1<<60 + index,
+			"age":   random.IntN(3000) - 1500,
+			"name":  fmt.Sprintf("product-%04d", random.IntN(2000)),
 			"$meta": testRow{"size": []any{random.IntN(5), random.Float64() * 5, "text", nil}[random.IntN(4)]},
 		}
 	}

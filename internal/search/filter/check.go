@@ -64,7 +64,8 @@ func (o operand) describe() string {
 
 func isFloat32(field *seguepb.Field) bool {
 	return field.GetType() == seguepb.DataType_DATA_TYPE_FLOAT ||
-		field.GetType() == seguepb.DataType_DATA_TYPE_ARRAY && field.GetElementType() == seguepb.DataType_DATA_TYPE_FLOAT
+		field.GetType() == seguepb.DataType_DATA_TYPE_ARRAY &&
+			field.GetElementType() == seguepb.DataType_DATA_TYPE_FLOAT
 }
 
 // getKind returns the static type of a data type, or kindNull if a filter cannot read it.
@@ -101,9 +102,18 @@ func (p *parser) checkComparable(operator token, left, right operand) {
 	}
 }
 
-func (p *parser) buildNode(operator seguepb.FilterOperator, resultKind kind, values *seguepb.ValueSet, operands ...operand) operand {
+func (p *parser) buildNode(
+	operator seguepb.FilterOperator,
+	resultKind kind,
+	values *seguepb.ValueSet,
+	operands ...operand,
+) operand {
 	result := operand{offset: operands[0].offset, kind: resultKind}
-	result.expression = &seguepb.Expression{Operator: operator, Values: values, Operands: make([]*seguepb.Expression, len(operands))}
+	result.expression = &seguepb.Expression{
+		Operator: operator,
+		Values:   values,
+		Operands: make([]*seguepb.Expression, len(operands)),
+	}
 	for index, child := range operands {
 		result.expression.Operands[index] = child.toExpression()
 		result.depth = max(result.depth, child.depth+1)
@@ -123,7 +133,13 @@ func (p *parser) buildField(name token) operand {
 		reference.Path = []*seguepb.PathStep{{Key: []byte(name.text)}}
 	}
 	reference.FieldId = field.GetId()
-	result := operand{offset: name.offset, kind: getKind(field.GetType()), expression: reference, field: field, name: name.text}
+	result := operand{
+		offset:     name.offset,
+		kind:       getKind(field.GetType()),
+		expression: reference,
+		field:      field,
+		name:       name.text,
+	}
 	if result.kind == kindNull {
 		p.fail(name.offset, "field %.255q is a vector field, which a filter cannot read", name.text)
 	}
@@ -144,7 +160,11 @@ func (p *parser) buildPathStep(subject operand, offset int, step *seguepb.PathSt
 // buildCondition returns subject as a predicate. A field stands for "field == true".
 func (p *parser) buildCondition(subject operand) operand {
 	if subject.kind != kindBoolean && subject.kind != kindAny {
-		p.fail(subject.offset, `expected a condition, found %s ("not" binds more tightly than a comparison)`, subject.describe())
+		p.fail(
+			subject.offset,
+			`expected a condition, found %s ("not" binds more tightly than a comparison)`,
+			subject.describe(),
+		)
 	}
 	if subject.field != nil {
 		return p.buildNode(operatorIn, kindBoolean, encodeValues(makeBoolean(true)), subject)
@@ -197,7 +217,12 @@ func (p *parser) buildEquality(operator token, left, right operand) operand {
 	case left.expression == nil:
 		result = makeConstant(right.offset, makeBoolean(equalValues(left.toValue(), right.toValue(), 0)))
 	case right.expression == nil:
-		result = p.buildNode(operatorIn, kindBoolean, encodeValues(p.appendAlternatives(nil, left, right.toValue())...), left)
+		result = p.buildNode(
+			operatorIn,
+			kindBoolean,
+			encodeValues(p.appendAlternatives(nil, left, right.toValue())...),
+			left,
+		)
 	default:
 		result = p.buildNode(operatorEqual, kindBoolean, nil, left, right)
 	}
@@ -241,7 +266,15 @@ func (p *parser) checkElements(operator string, subject operand, elementKind kin
 	values := make([]value, 0, len(list.elements))
 	for index, element := range list.elements {
 		if !areCompatible(elementKind, element.kind) {
-			p.fail(list.offset, "element %d has type %s, but %q on %s needs type %s", index, element.kind, operator, subject.describe(), elementKind)
+			p.fail(
+				list.offset,
+				"element %d has type %s, but %q on %s needs type %s",
+				index,
+				element.kind,
+				operator,
+				subject.describe(),
+				elementKind,
+			)
 			return nil
 		}
 		values = p.appendAlternatives(values, subject, element)
@@ -256,8 +289,12 @@ func (p *parser) buildMembership(operator token, subject, list operand) operand 
 	switch {
 	case subject.expression == nil:
 		constant := subject.toValue()
-		canFold := subject.kind != kindArray || p.countFoldingSteps(subject.offset, len(constant.text)*len(list.elements))
-		result = makeConstant(subject.offset, makeBoolean(canFold && newValueSet(list.elements).find(constant, nil) >= 0))
+		canFold := subject.kind != kindArray ||
+			p.countFoldingSteps(subject.offset, len(constant.text)*len(list.elements))
+		result = makeConstant(
+			subject.offset,
+			makeBoolean(canFold && newValueSet(list.elements).find(constant, nil) >= 0),
+		)
 	case len(list.elements) == 0:
 		result = makeConstant(subject.offset, makeBoolean(false))
 	default:
@@ -320,7 +357,12 @@ func (p *parser) buildLike(subject, pattern operand) operand {
 		p.fail(pattern.offset, `"like" needs a string constant as its pattern, found %s`, pattern.describe())
 	}
 	if len(pattern.constant.text) > maxPatternLength {
-		p.fail(pattern.offset, "the pattern of %d bytes exceeds the limit of %d", len(pattern.constant.text), maxPatternLength)
+		p.fail(
+			pattern.offset,
+			"the pattern of %d bytes exceeds the limit of %d",
+			len(pattern.constant.text),
+			maxPatternLength,
+		)
 	}
 	pattern.constant.text = backslashEscaper.Replace(pattern.getByteConstant().text)
 	if text := subject.getByteConstant().text; subject.expression == nil {
@@ -356,7 +398,8 @@ func (p *parser) buildArithmetic(symbol token, left, right operand) operand {
 	case "%":
 		operator = operatorModulo
 	}
-	if (operator == operatorDivide || operator == operatorModulo) && right.expression == nil && right.constant.toFloat() == 0 {
+	if (operator == operatorDivide || operator == operatorModulo) && right.expression == nil &&
+		right.constant.toFloat() == 0 {
 		p.fail(right.offset, "the divisor of %q is zero", symbol.text)
 	}
 	if left.expression != nil || right.expression != nil {

@@ -98,7 +98,11 @@ func (c *compiler) compileTerm(expression *seguepb.Expression, depth int) term {
 	case operatorArrayLength:
 		return &arrayLength{c.compileOperand(expression, 0, 1, depth)}
 	case operatorAdd, operatorSubtract, operatorMultiply, operatorDivide, operatorModulo, operatorPower:
-		return &arithmetic{operator, c.compileOperand(expression, 0, 2, depth), c.compileOperand(expression, 1, 2, depth)}
+		return &arithmetic{
+			operator,
+			c.compileOperand(expression, 0, 2, depth),
+			c.compileOperand(expression, 1, 2, depth),
+		}
 	}
 	c.fail("operator %v is not a known value operator", expression.GetOperator())
 	return value{}
@@ -176,7 +180,12 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 		}
 		return disjunction(children)
 	case operatorEqual, operatorLess, operatorLessEqual:
-		return makeComparison(operator, c.compileOperand(expression, 0, 2, depth), c.compileOperand(expression, 1, 2, depth), negated)
+		return makeComparison(
+			operator,
+			c.compileOperand(expression, 0, 2, depth),
+			c.compileOperand(expression, 1, 2, depth),
+			negated,
+		)
 	case operatorIn:
 		return makeMembership(c.compileOperand(expression, 0, 1, depth), decodeValues(expression.GetValues()), negated)
 	case operatorLike:
@@ -185,15 +194,25 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 		return &nullTest{c.compileOperand(expression, 0, 1, depth), negated}
 	case operatorContainsAny, operatorContainsAll:
 		set := newValueSet(decodeValues(expression.GetValues()))
-		result := &containment{subject: c.compileOperand(expression, 0, 1, depth), set: set, requiresAll: operator == operatorContainsAll, negated: negated}
-		if source, isReference := result.subject.(*reference); isReference && !negated && len(set.arrays) == 0 && len(set.scalars) > 0 {
+		result := &containment{
+			subject:     c.compileOperand(expression, 0, 1, depth),
+			set:         set,
+			requiresAll: operator == operatorContainsAll,
+			negated:     negated,
+		}
+		if source, isReference := result.subject.(*reference); isReference && !negated && len(set.arrays) == 0 &&
+			len(set.scalars) > 0 {
 			elements := *source
 			elements.key.isElements = true
 			result.elements = &elements
 		}
 		return result
 	}
-	c.fail("operator %v with %d operands is not a known condition", expression.GetOperator(), len(expression.GetOperands()))
+	c.fail(
+		"operator %v with %d operands is not a known condition",
+		expression.GetOperator(),
+		len(expression.GetOperands()),
+	)
 	return disjunction{}
 }
 
@@ -205,7 +224,12 @@ func makePatternMatch(subject term, pattern string, negated bool) predicate {
 	}
 	successor := []byte(prefix)
 	successor[len(successor)-1]++
-	return &interval{subject, kindString, bound{makeString(prefix), true}, bound{makeString(viewString(successor)), false}}
+	return &interval{
+		subject,
+		kindString,
+		bound{makeString(prefix), true},
+		bound{makeString(viewString(successor)), false},
+	}
 }
 
 func makeMembership(subject term, values []value, negated bool) predicate {

@@ -21,12 +21,30 @@ var testSchema = &seguepb.Schema{Fields: []*seguepb.Field{
 	{Id: 103, Name: "ratio", Type: seguepb.DataType_DATA_TYPE_FLOAT, Nullable: true},
 	{Id: 104, Name: "name", Type: seguepb.DataType_DATA_TYPE_STRING, Nullable: true},
 	{Id: 105, Name: "flag", Type: seguepb.DataType_DATA_TYPE_BOOL, Nullable: true},
-	{Id: 106, Name: "tags", Type: seguepb.DataType_DATA_TYPE_ARRAY, ElementType: seguepb.DataType_DATA_TYPE_INT64, Nullable: true},
-	{Id: 107, Name: "weights", Type: seguepb.DataType_DATA_TYPE_ARRAY, ElementType: seguepb.DataType_DATA_TYPE_FLOAT, Nullable: true},
+	{
+		Id:          106,
+		Name:        "tags",
+		Type:        seguepb.DataType_DATA_TYPE_ARRAY,
+		ElementType: seguepb.DataType_DATA_TYPE_INT64,
+		Nullable:    true,
+	},
+	{
+		Id:          107,
+		Name:        "weights",
+		Type:        seguepb.DataType_DATA_TYPE_ARRAY,
+		ElementType: seguepb.DataType_DATA_TYPE_FLOAT,
+		Nullable:    true,
+	},
 	{Id: 108, Name: "document", Type: seguepb.DataType_DATA_TYPE_JSON, Nullable: true},
 	{Id: 109, Name: "$meta", Type: seguepb.DataType_DATA_TYPE_JSON, Dynamic: true, Nullable: true},
 	{Id: 110, Name: "vector", Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Dimension: 2},
-	{Id: 111, Name: "sizes", Type: seguepb.DataType_DATA_TYPE_ARRAY, ElementType: seguepb.DataType_DATA_TYPE_DOUBLE, Nullable: true},
+	{
+		Id:          111,
+		Name:        "sizes",
+		Type:        seguepb.DataType_DATA_TYPE_ARRAY,
+		ElementType: seguepb.DataType_DATA_TYPE_DOUBLE,
+		Nullable:    true,
+	},
 }}
 
 // testRow maps a field name to its value. An absent name is null.

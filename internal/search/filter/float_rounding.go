@@ -78,7 +78,11 @@ func (p *parser) appendAlternatives(values []value, subject operand, constant va
 		return len(arrays) <= maxAlternativeCount
 	})
 	if len(arrays) > maxAlternativeCount {
-		p.fail(subject.offset, "a list has too many numbers that are halfway between two values of %s", subject.describe())
+		p.fail(
+			subject.offset,
+			"a list has too many numbers that are halfway between two values of %s",
+			subject.describe(),
+		)
 	}
 	for _, array := range arrays {
 		values = append(values, makeArray(array))

@@ -147,7 +147,12 @@ func restrictInToType(condition *seguepb.Expression) *seguepb.Expression {
 func restrictEqualToType(condition *seguepb.Expression) *seguepb.Expression {
 	left, right := condition.GetOperands()[0], condition.GetOperands()[1]
 	trueSet, falseSet := encodeValues(makeBoolean(true)), encodeValues(makeBoolean(false))
-	areEqualArrays := makeExpression(operatorOr, makeTypeTest(left, kindArray), makeTypeTest(right, kindArray), condition)
+	areEqualArrays := makeExpression(
+		operatorOr,
+		makeTypeTest(left, kindArray),
+		makeTypeTest(right, kindArray),
+		condition,
+	)
 	return makeExpression(operatorNot, makeExpression(operatorOr,
 		makeExpression(operatorLess, left, right),
 		makeExpression(operatorLess, right, left),

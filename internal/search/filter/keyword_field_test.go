@@ -25,7 +25,13 @@ func TestDeclaredFieldNamedLikeAKeywordCanBeCompared(t *testing.T) {
 			"KEY in [1, 2]", "KEY > 1 and KEY <= 5", "(flag) and KEY < 9", "not (KEY == 1) or KEY != 2",
 			"true == flag or not flag or exists flag and flag is not null or flag in [False]",
 		} {
-			require.True(t, proto.Equal(parseWithKey("id", text), parseWithKey(keyName, text)), "key %q in %q", keyName, text)
+			require.True(
+				t,
+				proto.Equal(parseWithKey("id", text), parseWithKey(keyName, text)),
+				"key %q in %q",
+				keyName,
+				text,
+			)
 		}
 	}
 }

@@ -76,12 +76,27 @@ func (g modelGenerator) generateList(generate func() any, minimumLength int) []a
 
 func (g modelGenerator) generateRow(id int) testRow {
 	generateJSON := func() any {
-		return pickOne(g.Rand, g.generateScalar(), g.generateScalar(), g.generateScalar(), nil, any(g.generateList(g.generateScalar, 0)), any(testRow{}))
+		return pickOne(
+			g.Rand,
+			g.generateScalar(),
+			g.generateScalar(),
+			g.generateScalar(),
+			nil,
+			any(g.generateList(g.generateScalar, 0)),
+			any(testRow{}),
+		)
 	}
 	row := testRow{
-		"age": g.generateInteger(), "price": g.generateFloat(), "ratio": g.generateFloat(), "name": g.generateString(),
-		"flag": g.generateBoolean(), "tags": g.generateList(g.generateInteger, 0),
-		"document": testRow{"a": testRow{"b": generateJSON()}}, "$meta": testRow{pickOne(g.Rand, "color", "color", "other"): generateJSON()},
+		"age":   g.generateInteger(),
+		"price": g.generateFloat(),
+		"ratio": g.generateFloat(),
+		"name":  g.generateString(),
+		"flag":  g.generateBoolean(),
+		"tags":  g.generateList(g.generateInteger, 0),
+		"document": testRow{
+			"a": testRow{"b": generateJSON()},
+		},
+		"$meta": testRow{pickOne(g.Rand, "color", "color", "other"): generateJSON()},
 	}
 	for _, name := range slices.Sorted(maps.Keys(row)) {
 		if g.IntN(10) == 0 {
@@ -190,8 +205,10 @@ func compareInModel(operator string, left, right any) truth {
 	case formatConstant(left) != formatConstant(right):
 		order = 1
 	}
-	return makeTruth(order < 0 && strings.ContainsAny(operator, "<!") || order > 0 && strings.ContainsAny(operator, ">!") ||
-		order == 0 && operator != "!=" && strings.Contains(operator, "="))
+	return makeTruth(
+		order < 0 && strings.ContainsAny(operator, "<!") || order > 0 && strings.ContainsAny(operator, ">!") ||
+			order == 0 && operator != "!=" && strings.Contains(operator, "="),
+	)
 }
 
 func containsInModel(list []any, cell any) bool {
@@ -209,9 +226,15 @@ func (g modelGenerator) generateLeaf() modelCondition {
 		}}
 	case 1, 2:
 		lower, upper := pickOne(g.Rand, "<", "<="), pickOne(g.Rand, "<", "<=")
-		return modelCondition{formatConstant(first) + lower + subject.text + upper + formatConstant(second), func(row testRow) truth {
-			return min(compareInModel(lower, first, subject.evaluate(row)), compareInModel(upper, subject.evaluate(row), second))
-		}}
+		return modelCondition{
+			formatConstant(first) + lower + subject.text + upper + formatConstant(second),
+			func(row testRow) truth {
+				return min(
+					compareInModel(lower, first, subject.evaluate(row)),
+					compareInModel(upper, subject.evaluate(row), second),
+				)
+			},
+		}
 	case 3:
 		generateTerms := []func() modelTerm{g.generateNumberTerm, g.generateJSONTerm}
 		left, right := pickOne(g.Rand, generateTerms...)(), pickOne(g.Rand, generateTerms...)()
@@ -238,24 +261,47 @@ func (g modelGenerator) generateLeaf() modelCondition {
 			return truthUnknown
 		}}
 	case 6:
-		subject = pickOne(g.Rand, g.generateJSONTerm(), g.generateStringTerm(), modelTerm{text: "age", evaluate: readPath("age")})
+		subject = pickOne(
+			g.Rand,
+			g.generateJSONTerm(),
+			g.generateStringTerm(),
+			modelTerm{text: "age", evaluate: readPath("age")},
+		)
 		form := pickOne(g.Rand, "%s is null", "%s is not null", "exists %s")
 		return modelCondition{fmt.Sprintf(form, subject.text), func(row testRow) truth {
 			return makeTruth(subject.evaluate(row) == nil == (form == "%s is null"))
 		}}
 	case 7:
-		subject = pickOne(g.Rand, modelTerm{"tags", readPath("tags"), g.generateNumber}, modelTerm{"color", readPath("$meta", "color"), g.generateScalar})
-		list, function := g.generateList(subject.generateConstant, 0), pickOne(g.Rand, "json_contains_any", "array_contains_all")
-		return modelCondition{fmt.Sprintf("%s(%s, %s)", function, subject.text, formatConstant(list)), func(row testRow) truth {
-			array, isArray := subject.evaluate(row).([]any)
-			if !isArray {
-				return truthUnknown
-			}
-			if function == "json_contains_any" {
-				return makeTruth(slices.ContainsFunc(list, func(element any) bool { return containsInModel(array, element) }))
-			}
-			return makeTruth(!slices.ContainsFunc(list, func(element any) bool { return !containsInModel(array, element) }))
-		}}
+		subject = pickOne(
+			g.Rand,
+			modelTerm{"tags", readPath("tags"), g.generateNumber},
+			modelTerm{"color", readPath("$meta", "color"), g.generateScalar},
+		)
+		list, function := g.generateList(
+			subject.generateConstant,
+			0,
+		), pickOne(
+			g.Rand,
+			"json_contains_any",
+			"array_contains_all",
+		)
+		return modelCondition{
+			fmt.Sprintf("%s(%s, %s)", function, subject.text, formatConstant(list)),
+			func(row testRow) truth {
+				array, isArray := subject.evaluate(row).([]any)
+				if !isArray {
+					return truthUnknown
+				}
+				if function == "json_contains_any" {
+					return makeTruth(
+						slices.ContainsFunc(list, func(element any) bool { return containsInModel(array, element) }),
+					)
+				}
+				return makeTruth(
+					!slices.ContainsFunc(list, func(element any) bool { return !containsInModel(array, element) }),
+				)
+			},
+		}
 	case 8:
 		subject = pickOne(g.Rand, subject, subject, modelTerm{"flag", readPath("flag"), g.generateBoolean})
 		operator, first = pickOne(g.Rand, "==", "!="), subject.generateConstant()
@@ -270,10 +316,17 @@ func (g modelGenerator) generateCondition(depth int) modelCondition {
 		return g.generateLeaf()
 	}
 	left, right, third := g.generateCondition(depth-1), g.generateCondition(g.IntN(depth)), g.generateLeaf()
-	return pickOne(g.Rand,
+	return pickOne(
+		g.Rand,
 		modelCondition{"not (" + left.text + ")", func(row testRow) truth { return -left.evaluate(row) }},
-		modelCondition{"(" + left.text + ") and (" + right.text + ")", func(row testRow) truth { return min(left.evaluate(row), right.evaluate(row)) }},
-		modelCondition{left.text + " || " + right.text, func(row testRow) truth { return max(left.evaluate(row), right.evaluate(row)) }},
+		modelCondition{
+			"(" + left.text + ") and (" + right.text + ")",
+			func(row testRow) truth { return min(left.evaluate(row), right.evaluate(row)) },
+		},
+		modelCondition{
+			left.text + " || " + right.text,
+			func(row testRow) truth { return max(left.evaluate(row), right.evaluate(row)) },
+		},
 		modelCondition{left.text + " OR (" + right.text + ") && " + third.text, func(row testRow) truth {
 			return max(left.evaluate(row), min(right.evaluate(row), third.evaluate(row)))
 		}},
@@ -309,8 +362,25 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 				buildIndexes(program, tables[1])
 				var selection Selection
 				selection.Bind(program, tables[0], tables[0].Columns.Len(), nil)
-				require.InDelta(t, len(expected), selection.EstimateCount(), 200, "seed %d, indexes %s: %s", seed, name, condition.text)
-				require.Equal(t, expected, selectRows(program, tables[0]), "seed %d, indexes %s: %s", seed, name, condition.text)
+				require.InDelta(
+					t,
+					len(expected),
+					selection.EstimateCount(),
+					200,
+					"seed %d, indexes %s: %s",
+					seed,
+					name,
+					condition.text,
+				)
+				require.Equal(
+					t,
+					expected,
+					selectRows(program, tables[0]),
+					"seed %d, indexes %s: %s",
+					seed,
+					name,
+					condition.text,
+				)
 				requireConsistentCandidates(t, program, tables[0], expected, condition.text)
 			}
 		}
@@ -320,8 +390,14 @@ func TestFiltersAgreeWithBruteForceModel(t *testing.T) {
 func TestIndexedConditionHasExactCountAndReadsOnlyItsRange(t *testing.T) {
 	rows := make([]testRow, 5000)
 	for index := range rows {
-		rows[index] = testRow{"id": index, "age": index % 1000, "name": fmt.Sprint("n", index%500), "$meta": testRow{"size": index % 250},
-			"flag": index%100 > 0, "tags": []any{index % 200, index % 200, -1}}
+		rows[index] = testRow{
+			"id":    index,
+			"age":   index % 1000,
+			"name":  fmt.Sprint("n", index%500),
+			"$meta": testRow{"size": index % 250},
+			"flag":  index%100 > 0,
+			"tags":  []any{index % 200, index % 200, -1},
+		}
 	}
 	table := makeTable(t, rows)
 	for text, expected := range map[string]int{

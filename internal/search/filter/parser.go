@@ -48,7 +48,10 @@ func ParseWithReservation(
 	schema *seguepb.Schema, text string, templates map[string]any, reserve ReserveFunc,
 ) (*seguepb.Expression, error) {
 	if len(text) > MaxLength {
-		return nil, &Error{MaxLength, fmt.Sprintf("the length of %d bytes exceeds the limit of %d", len(text), MaxLength)}
+		return nil, &Error{
+			MaxLength,
+			fmt.Sprintf("the length of %d bytes exceeds the limit of %d", len(text), MaxLength),
+		}
 	}
 	p := parser{schema: schema, text: text, templates: templates, reserve: reserve}
 	if p.advance(); p.token.kind == tokenEnd && p.err == nil {
@@ -253,7 +256,8 @@ func (p *parser) parseUnary() operand {
 	if operator.text == "not" {
 		return p.buildNot(p.parseBinary(precedencePower))
 	}
-	if operator.text == "-" && p.token.kind == tokenNumber && !strings.HasPrefix(strings.TrimSpace(p.text[p.offset:]), "**") {
+	if operator.text == "-" && p.token.kind == tokenNumber &&
+		!strings.HasPrefix(strings.TrimSpace(p.text[p.offset:]), "**") {
 		// The magnitude of the lowest int64 is not an int64, so the sign belongs to the literal.
 		return makeConstant(operator.offset, p.convertNumber(p.advance(), true))
 	}
@@ -423,7 +427,11 @@ func (p *parser) parseField() operand {
 	for p.acceptSymbol("[") {
 		switch subscript := p.advance(); subscript.kind {
 		case tokenString:
-			field = p.buildPathStep(field, subscript.offset, &seguepb.PathStep{Key: append([]byte{}, subscript.text...)})
+			field = p.buildPathStep(
+				field,
+				subscript.offset,
+				&seguepb.PathStep{Key: append([]byte{}, subscript.text...)},
+			)
 		case tokenNumber:
 			index := p.convertNumber(subscript, false)
 			if index.form != formSigned || index.bits > math.MaxUint32 {

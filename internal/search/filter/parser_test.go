@@ -17,12 +17,45 @@ import (
 )
 
 var exampleRows = []testRow{
-	{"id": 0, "age": 10, "price": 1.5, "ratio": float64(float32(0.1)), "name": "apple", "flag": true, "tags": []any{1, 2, 3},
-		"weights": []any{0.1, 2}, "document": testRow{"a": testRow{"b": []any{1, "x", []any{1, 2}}}, "n": 1 << 60, "": 1}, "$meta": testRow{"color": "red"}},
-	{"id": 1, "age": 20, "price": 20.0, "ratio": 0.5, "name": "50%_é😀", "flag": false, "tags": []any{},
-		"weights": []any{float64(float32(0.1))}, "document": testRow{"a": nil, "n": 1<<60 + 1, "a.b": true}, "$meta": testRow{"color": 7}},
+	{
+		"id":    0,
+		"age":   10,
+		"price": 1.5,
+		"ratio": float64(float32(0.1)),
+		"name":  "apple",
+		"flag":  true,
+		"tags":  []any{1, 2, 3},
+		"weights": []any{
+			0.1,
+			2,
+		},
+		"document": testRow{"a": testRow{"b": []any{1, "x", []any{1, 2}}}, "n": 1 << 60, "": 1},
+		"$meta":    testRow{"color": "red"},
+	},
+	{
+		"id":    1,
+		"age":   20,
+		"price": 20.0,
+		"ratio": 0.5,
+		"name":  "50%_é😀",
+		"flag":  false,
+		"tags":  []any{},
+		"weights": []any{
+			float64(float32(0.1)),
+		},
+		"document": testRow{"a": nil, "n": 1<<60 + 1, "a.b": true},
+		"$meta":    testRow{"color": 7},
+	},
 	{"id": 2},
-	{"id": math.MaxInt64, "age": -7, "price": math.Copysign(0, -1), "name": `it's "q"`, "tags": []any{3, 3}, "document": []any{5, 6.0}, "$meta": testRow{}},
+	{
+		"id":       math.MaxInt64,
+		"age":      -7,
+		"price":    math.Copysign(0, -1),
+		"name":     `it's "q"`,
+		"tags":     []any{3, 3},
+		"document": []any{5, 6.0},
+		"$meta":    testRow{},
+	},
 }
 
 var exampleTemplates = map[string]any{

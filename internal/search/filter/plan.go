@@ -72,7 +72,8 @@ func (s *Selection) planBucketTest(planned *condition) {
 		return
 	}
 	index, start := planned.spans[0].index, len(s.ranges)
-	if index.buckets == nil || slices.ContainsFunc(planned.spans, func(other span) bool { return other.index != index }) {
+	if index.buckets == nil ||
+		slices.ContainsFunc(planned.spans, func(other span) bool { return other.index != index }) {
 		return
 	}
 	for _, ranks := range planned.spans {

@@ -61,7 +61,9 @@ func (x *scalarIndex) indexFences() {
 // boundary means that it is unknown.
 func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
 	if x.starts != nil {
-		return int(x.starts[sort.Search(len(x.dictionary), func(entry int) bool { return isReached(x.dictionary[entry]) })])
+		return int(
+			x.starts[sort.Search(len(x.dictionary), func(entry int) bool { return isReached(x.dictionary[entry]) })],
+		)
 	}
 	fence := x.searchFences(x.getSortKey(boundary), isReached)
 	// The rank is in [first, end].

@@ -72,11 +72,17 @@ func MatchGreater(field *seguepb.Field, bound []byte) *seguepb.Expression {
 // SplitKeys finds a conjunct of the form "key in [...]" or "key == x" on the primary key. If there
 // is one, expression matches the rows that have one of keys and match remainder, which is nil if
 // there is no other conjunct. The keys are distinct and ascending.
-func SplitKeys(collection *seguepb.Schema, expression *seguepb.Expression) (keys column.Column, remainder *seguepb.Expression, found bool) {
+func SplitKeys(
+	collection *seguepb.Schema,
+	expression *seguepb.Expression,
+) (keys column.Column, remainder *seguepb.Expression, found bool) {
 	keyField := schema.FindPrimaryKey(collection)
 	var buffer [8]*seguepb.Expression
 	conjuncts := appendConjuncts(buffer[:0], expression, 0)
-	index := slices.IndexFunc(conjuncts, func(conjunct *seguepb.Expression) bool { return isKeyList(keyField, conjunct) })
+	index := slices.IndexFunc(
+		conjuncts,
+		func(conjunct *seguepb.Expression) bool { return isKeyList(keyField, conjunct) },
+	)
 	if index < 0 {
 		return column.Column{}, expression, false
 	}

@@ -251,7 +251,11 @@ func listValues(set *seguepb.ValueSet) iter.Seq[value] {
 			yieldEach(yield, set.GetFloats(), makeFloat) &&
 			yieldEach(yield, set.GetStrings(), func(text []byte) value { return makeString(viewString(text)) }) &&
 			yieldEach(yield, set.GetBooleans(), makeBoolean) &&
-			yieldEach(yield, set.GetArrays(), func(text []byte) value { return value{kind: kindArray, text: viewString(text)} })
+			yieldEach(
+				yield,
+				set.GetArrays(),
+				func(text []byte) value { return value{kind: kindArray, text: viewString(text)} },
+			)
 	}
 }
 

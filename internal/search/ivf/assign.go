@@ -28,7 +28,13 @@ var assignBatchPool = sync.Pool{New: func() any { return new(assignBatch) }}
 func (c *Codebook) Assign(vectors column.Vectors, firstRow int, lists []uint32) {
 	batch := assignBatchPool.Get().(*assignBatch)
 	defer assignBatchPool.Put(batch)
-	batch.transformed, batch.codes = resize(batch.transformed, c.CodeDimension), resize(batch.codes, assignBatchRows*c.CodeDimension)
+	batch.transformed, batch.codes = resize(
+		batch.transformed,
+		c.CodeDimension,
+	), resize(
+		batch.codes,
+		assignBatchRows*c.CodeDimension,
+	)
 	for part := range slices.Chunk(lists, assignBatchRows) {
 		scorers := batch.scorers[:len(part)]
 		for index := range scorers {

@@ -24,13 +24,25 @@ var (
 
 // benchmarkSearch times searches that cycle through queries. With isRanked, the probes are
 // computed beforehand, as by a proxy.
-func benchmarkSearch(b *testing.B, name string, codebook *ivf.Codebook, query ivf.Query, queries [][]float32, sources []ivf.Source, isRanked bool) {
+func benchmarkSearch(
+	b *testing.B,
+	name string,
+	codebook *ivf.Codebook,
+	query ivf.Query,
+	queries [][]float32,
+	sources []ivf.Source,
+	isRanked bool,
+) {
 	b.Run(name, func(b *testing.B) {
 		query.Metric = codebook.Metric()
 		probes := make([][]byte, len(queries))
 		for index := range probes {
 			if isRanked {
-				probes[index] = codebook.Rank(nil, queries[index], ivf.RankOptions{K: query.K, Filtered: sources[0].Filter != nil})
+				probes[index] = codebook.Rank(
+					nil,
+					queries[index],
+					ivf.RankOptions{K: query.K, Filtered: sources[0].Filter != nil},
+				)
 			}
 		}
 		var searcher ivf.Searcher
@@ -64,8 +76,18 @@ func BenchmarkIndex(b *testing.B) {
 	}
 	dimension, rows, queries := source.Dimension(), dataset.GetRows(source, 0, *rowCountFlag), getQueries(source, 2000)
 	start := time.Now()
-	codebook := trainCodebook(b, rows, dimension, seguepb.Metric(seguepb.Metric_value["METRIC_"+strings.ToUpper(*metricFlag)]))
-	fmt.Printf("trained %d lists in %v: %+v\n", codebook.ListCount(), time.Since(start), codebook.Parameters.Calibration)
+	codebook := trainCodebook(
+		b,
+		rows,
+		dimension,
+		seguepb.Metric(seguepb.Metric_value["METRIC_"+strings.ToUpper(*metricFlag)]),
+	)
+	fmt.Printf(
+		"trained %d lists in %v: %+v\n",
+		codebook.ListCount(),
+		time.Since(start),
+		codebook.Parameters.Calibration,
+	)
 
 	b.Run("rank", func(b *testing.B) {
 		var probes []byte
@@ -105,14 +127,46 @@ func BenchmarkIndex(b *testing.B) {
 				benchmarkSearch(b, fmt.Sprint("k=", k), codebook, ivf.Query{K: k}, queries, sources, false)
 			}
 			for _, probeCount := range []int{32, 40, 48} {
-				benchmarkSearch(b, fmt.Sprint("probes=", probeCount), codebook, ivf.Query{K: 10, ProbeCount: probeCount}, queries, sources, false)
+				benchmarkSearch(
+					b,
+					fmt.Sprint("probes=", probeCount),
+					codebook,
+					ivf.Query{K: 10, ProbeCount: probeCount},
+					queries,
+					sources,
+					false,
+				)
 			}
-			benchmarkSearch(b, "gaussian", codebook, ivf.Query{K: 10}, getQueries(gaussianSource(dimension), 500), sources, false)
+			benchmarkSearch(
+				b,
+				"gaussian",
+				codebook,
+				ivf.Query{K: 10},
+				getQueries(gaussianSource(dimension), 500),
+				sources,
+				false,
+			)
 			for _, share := range []float64{0.00001, 0.001, 0.01, 0.1, 0.5, 0.9} {
-				benchmarkSearch(b, fmt.Sprint("random=", share), codebook, ivf.Query{K: 10}, queries, filterSources(sources, matchRandomShare(share)), false)
+				benchmarkSearch(
+					b,
+					fmt.Sprint("random=", share),
+					codebook,
+					ivf.Query{K: 10},
+					queries,
+					filterSources(sources, matchRandomShare(share)),
+					false,
+				)
 			}
 			for _, share := range []float64{0.01, 0.1, 0.5} {
-				benchmarkSearch(b, fmt.Sprint("correlated=", share), codebook, ivf.Query{K: 10}, queries, filterSources(sources, matchNearestShare(rows, dimension, share)), false)
+				benchmarkSearch(
+					b,
+					fmt.Sprint("correlated=", share),
+					codebook,
+					ivf.Query{K: 10},
+					queries,
+					filterSources(sources, matchNearestShare(rows, dimension, share)),
+					false,
+				)
 			}
 		})
 	}

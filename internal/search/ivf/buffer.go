@@ -85,7 +85,11 @@ const (
 
 // NewBuffer returns an empty buffer.
 func NewBuffer(codebook *Codebook) *Buffer {
-	b := &Buffer{codebook: codebook, lists: make([]atomic.Pointer[bufferList], codebook.ListCount()), encoder: rabitq.NewRowEncoder(codebook.Codebook)}
+	b := &Buffer{
+		codebook: codebook,
+		lists:    make([]atomic.Pointer[bufferList], codebook.ListCount()),
+		encoder:  rabitq.NewRowEncoder(codebook.Codebook),
+	}
 	b.rowLists.Store(new([]uint32))
 	b.largeRows.Store(new([]uint32))
 	return b
@@ -140,7 +144,13 @@ func runWorkers(workerCount int, run func(worker int)) {
 }
 
 // encodeRows adds the rows of every workerCount-th list, so that each list has one writer.
-func (b *Buffer) encodeRows(encoder *rabitq.RowEncoder, vectors column.Vectors, firstRow int, lists []uint32, worker, workerCount int) {
+func (b *Buffer) encodeRows(
+	encoder *rabitq.RowEncoder,
+	vectors column.Vectors,
+	firstRow int,
+	lists []uint32,
+	worker, workerCount int,
+) {
 	for index, listNumber := range lists {
 		if int(listNumber)%workerCount != worker {
 			continue

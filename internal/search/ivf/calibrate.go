@@ -43,7 +43,11 @@ type queryTrace struct {
 // is about as far away as the (k * sample share)-th neighbor in the sample.
 func (t *Trainer) calibrate(ctx context.Context) (rabitq.Calibration, error) {
 	rowCount, listCount := max(t.config.CollectionRowCount, len(t.lists)), float32(t.codebook.ListCount())
-	calibration := rabitq.Calibration{RowCount: uint64(rowCount), GroupFactor: listCount, Curve: []rabitq.CurvePoint{{NeighborCount: referenceNeighborCount, ProbeCount: listCount}}}
+	calibration := rabitq.Calibration{
+		RowCount:    uint64(rowCount),
+		GroupFactor: listCount,
+		Curve:       []rabitq.CurvePoint{{NeighborCount: referenceNeighborCount, ProbeCount: listCount}},
+	}
 	t.codebook.Parameters.RankBiases = make([]float32, t.codebook.ListCount())
 	t.codebook.setRankBiases(t.codebook.Parameters.RankBiases)
 	if listCount <= 4 || len(t.lists) < 2*calibrationDepth {
@@ -53,7 +57,12 @@ func (t *Trainer) calibrate(ctx context.Context) (rabitq.Calibration, error) {
 	for index := range traces {
 		traces[index].query = t.decodeQuery(len(t.lists) + index)
 	}
-	if err := t.runParallel(ctx, len(traces), simd.TileRows, func(start, end int) { t.findNeighbors(ctx, traces[start:end]) }); err != nil {
+	if err := t.runParallel(
+		ctx,
+		len(traces),
+		simd.TileRows,
+		func(start, end int) { t.findNeighbors(ctx, traces[start:end]) },
+	); err != nil {
 		return rabitq.Calibration{}, err
 	}
 	rowsPerSampleRow := max(t.distinctShare*float32(rowCount)/float32(len(t.lists)), 1)
@@ -72,13 +81,20 @@ func (t *Trainer) calibrate(ctx context.Context) (rabitq.Calibration, error) {
 	for depth := firstDepth; depth <= calibrationDepth; depth *= 4 {
 		count, _ := measureProbeCount(&calibration, traces, depth)
 		previous = max(previous, count)
-		calibration.GroupFactor = max(calibration.GroupFactor, measureGroupFactor(&calibration, traces, depth, count, t.codebook))
+		calibration.GroupFactor = max(
+			calibration.GroupFactor,
+			measureGroupFactor(&calibration, traces, depth, count, t.codebook),
+		)
 		curve = append(curve, rabitq.CurvePoint{NeighborCount: float32(depth) * rowsPerSampleRow, ProbeCount: previous})
 	}
 	if first := curve[0]; first.NeighborCount > referenceNeighborCount {
 		exponent := extrapolationDamping * min(computeExponent(first, curve[1]), curveTailExponent)
 		count := first.ProbeCount * computePower(referenceNeighborCount/first.NeighborCount, exponent)
-		curve = slices.Insert(curve, 0, rabitq.CurvePoint{NeighborCount: referenceNeighborCount, ProbeCount: max(count, 1)})
+		curve = slices.Insert(
+			curve,
+			0,
+			rabitq.CurvePoint{NeighborCount: referenceNeighborCount, ProbeCount: max(count, 1)},
+		)
 	}
 	calibration.Curve = curve
 	return calibration, nil
@@ -123,7 +139,9 @@ func (t *Trainer) findNeighbors(ctx context.Context, traces []queryTrace) {
 		simd.MaskAtMost(scores[:], masks[:], limit)
 		for index := range iterateBits(masks[:]) {
 			if index < len(traces) {
-				neighbors[index].offerEntry(hitEntry{Hit: Hit{Row: uint32(row), Distance: scores[index] + thresholds[index] + rowTerm}})
+				neighbors[index].offerEntry(
+					hitEntry{Hit: Hit{Row: uint32(row), Distance: scores[index] + thresholds[index] + rowTerm}},
+				)
 				thresholds[index] = neighbors[index].entries[0].Distance
 				tile.SetBias(index, -thresholds[index])
 			}
@@ -155,8 +173,14 @@ func (t *Trainer) rankNeighbors(ctx context.Context, traces []queryTrace, depth 
 			trace.listRanks, trace.groupRanks = trace.listRanks[:0], trace.groupRanks[:0]
 			for _, list := range trace.lists[:depth] {
 				group := c.findGroup(list)
-				trace.listRanks = append(trace.listRanks, float32(r.maskAtMost(r.scores, r.scores[c.firstRows[group]+list-c.starts[group]])))
-				trace.groupRanks = append(trace.groupRanks, float32(r.maskAtMost(r.centerScores[:c.getGroupCount()], r.centerScores[group])))
+				trace.listRanks = append(
+					trace.listRanks,
+					float32(r.maskAtMost(r.scores, r.scores[c.firstRows[group]+list-c.starts[group]])),
+				)
+				trace.groupRanks = append(
+					trace.groupRanks,
+					float32(r.maskAtMost(r.centerScores[:c.getGroupCount()], r.centerScores[group])),
+				)
 			}
 		}
 	})
@@ -237,13 +261,26 @@ func measureProbeCount(c *rabitq.Calibration, traces []queryTrace, depth int) (c
 
 // measureGroupFactor returns the GroupFactor that loses few of the first depth neighbors that
 // probeCount lists cover.
-func measureGroupFactor(c *rabitq.Calibration, traces []queryTrace, depth int, probeCount float32, codebook *Codebook) float32 {
+func measureGroupFactor(
+	c *rabitq.Calibration,
+	traces []queryTrace,
+	depth int,
+	probeCount float32,
+	codebook *Codebook,
+) float32 {
 	factors := []float32{0}
 	for _, trace := range traces {
 		count := probeCount * getDifficulty(c, trace.queryShape)
 		for index, rank := range trace.listRanks[:depth] {
 			if rank <= count {
-				factors = append(factors, trace.groupRanks[index]/float32(codebook.getGroupCount())/computeSqrt(count/float32(codebook.ListCount())))
+				factors = append(
+					factors,
+					trace.groupRanks[index]/float32(
+						codebook.getGroupCount(),
+					)/computeSqrt(
+						count/float32(codebook.ListCount()),
+					),
+				)
 			}
 		}
 	}

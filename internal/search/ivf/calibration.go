@@ -22,7 +22,13 @@ func computePower(base, exponent float32) float32 {
 
 // computeExponent returns the slope from left to right on logarithmic axes.
 func computeExponent(left, right rabitq.CurvePoint) float32 {
-	return float32(math.Log(float64(right.ProbeCount)/float64(left.ProbeCount)) / math.Log(float64(right.NeighborCount)/float64(left.NeighborCount)))
+	return float32(
+		math.Log(
+			float64(right.ProbeCount)/float64(left.ProbeCount),
+		) / math.Log(
+			float64(right.NeighborCount)/float64(left.NeighborCount),
+		),
+	)
 }
 
 func getDifficulty(c *rabitq.Calibration, shape queryShape) float32 {

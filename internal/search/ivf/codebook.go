@@ -47,7 +47,10 @@ func (c *Codebook) setRankBiases(biases []float32) {
 	if c.Metric() == seguepb.Metric_METRIC_INNER_PRODUCT {
 		negatedMean := c.getNegatedMean()
 		for list, scale := range c.Parameters.CentroidScales {
-			c.rankOffsets[list] += 2*scale*simd.DotInt8(negatedMean, c.GetCentroidCodes(uint32(list))) - c.squaredNorms[list]
+			c.rankOffsets[list] += 2*scale*simd.DotInt8(
+				negatedMean,
+				c.GetCentroidCodes(uint32(list)),
+			) - c.squaredNorms[list]
 		}
 	}
 	c.ranking = c.shiftBiases(c.rankOffsets)

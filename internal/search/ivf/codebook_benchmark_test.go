@@ -23,18 +23,33 @@ func BenchmarkCodebook(b *testing.B) {
 	const batchRows = 4096
 	source, dimension := newSynthetic(*dimensionFlag), *dimensionFlag
 	sampleCount := ivf.GetSampleRowCount(*rowCountFlag, dimension)
-	config := ivf.TrainConfig{Dimension: dimension, Metric: metricL2, CollectionRowCount: *rowCountFlag, ShardCount: *shardCountFlag}
+	config := ivf.TrainConfig{
+		Dimension:          dimension,
+		Metric:             metricL2,
+		CollectionRowCount: *rowCountFlag,
+		ShardCount:         *shardCountFlag,
+	}
 	trainer, err := ivf.NewTrainer(config, sampleCount, [][]float32{dataset.GetRows(source, 0, batchRows)})
 	require.NoError(b, err)
 	runParallel((sampleCount+batchRows-1)/batchRows, func(batch int) {
-		trainer.SetRows(batch*batchRows, dataset.GetRows(source, uint64(batch*batchRows), min(batchRows, sampleCount-batch*batchRows)))
+		trainer.SetRows(
+			batch*batchRows,
+			dataset.GetRows(source, uint64(batch*batchRows), min(batchRows, sampleCount-batch*batchRows)),
+		)
 	})
 	start := time.Now()
 	codebook, err := trainer.Train(b.Context())
 	require.NoError(b, err)
 	trainingTime, file := time.Since(start), codebookformat.Encode(codebook.Codebook)
-	fmt.Printf("trained %d lists in %d groups from %d rows in %v; %d bytes; %+v\n",
-		codebook.ListCount(), len(codebook.Parameters.GroupSizes), sampleCount, trainingTime, len(file), codebook.Parameters.Calibration)
+	fmt.Printf(
+		"trained %d lists in %d groups from %d rows in %v; %d bytes; %+v\n",
+		codebook.ListCount(),
+		len(codebook.Parameters.GroupSizes),
+		sampleCount,
+		trainingTime,
+		len(file),
+		codebook.Parameters.Calibration,
+	)
 
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
@@ -48,7 +63,11 @@ func BenchmarkCodebook(b *testing.B) {
 			var probes []byte
 			var byteCount int
 			for index := 0; b.Loop(); index++ {
-				probes = codebook.Rank(probes[:0], queries[index%len(queries)], ivf.RankOptions{K: 10, Filtered: isFiltered})
+				probes = codebook.Rank(
+					probes[:0],
+					queries[index%len(queries)],
+					ivf.RankOptions{K: 10, Filtered: isFiltered},
+				)
 				byteCount += len(probes)
 			}
 			b.ReportMetric(float64(byteCount)/float64(b.N), "request-bytes")

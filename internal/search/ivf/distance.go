@@ -42,7 +42,11 @@ func (e *exactScorer) computeDistance(row []float32) float32 {
 		}
 		return -float32(simd.DotFloat64(e.query, row))
 	case seguepb.Metric_METRIC_COSINE:
-		if dot, squaredNorm := simd.DotAndNorm(e.query, row); simd.IsWellScaled(squaredNorm) && e.inverseNorm > 1e-15 && e.inverseNorm < 1e15 {
+		if dot, squaredNorm := simd.DotAndNorm(
+			e.query,
+			row,
+		); simd.IsWellScaled(squaredNorm) && e.inverseNorm > 1e-15 &&
+			e.inverseNorm < 1e15 {
 			return -clampCosine(float64(dot) * e.inverseNorm / math.Sqrt(float64(squaredNorm)))
 		}
 		return -clampCosine(simd.DotFloat64(e.query, row) * e.inverseNorm * simd.ComputeInverseNorm(row))

@@ -57,7 +57,11 @@ func trainCodebook(t testing.TB, rows []float32, dimension int, metric seguepb.M
 	for index := range sampleCount {
 		sample = append(sample, rows[index*rowCount/sampleCount*dimension:][:dimension]...)
 	}
-	codebook, err := ivf.Train(t.Context(), sample, ivf.TrainConfig{Dimension: dimension, Metric: metric, CollectionRowCount: rowCount, Seed: 1})
+	codebook, err := ivf.Train(
+		t.Context(),
+		sample,
+		ivf.TrainConfig{Dimension: dimension, Metric: metric, CollectionRowCount: rowCount, Seed: 1},
+	)
 	require.NoError(t, err)
 	return codebook
 }
@@ -66,12 +70,22 @@ func assignRows(codebook *ivf.Codebook, rows []float32) []uint32 {
 	const batchSize = 4096
 	lists := make([]uint32, len(rows)/codebook.Dimension())
 	runParallel((len(lists)+batchSize-1)/batchSize, func(batch int) {
-		codebook.Assign(column.NewVectors(rows, codebook.Dimension()), batch*batchSize, lists[batch*batchSize:min((batch+1)*batchSize, len(lists))])
+		codebook.Assign(
+			column.NewVectors(rows, codebook.Dimension()),
+			batch*batchSize,
+			lists[batch*batchSize:min((batch+1)*batchSize, len(lists))],
+		)
 	})
 	return lists
 }
 
-func buildIndexSource(t testing.TB, codec index.Codec, codebook *ivf.Codebook, rows []float32, lists []uint32) ivf.Source {
+func buildIndexSource(
+	t testing.TB,
+	codec index.Codec,
+	codebook *ivf.Codebook,
+	rows []float32,
+	lists []uint32,
+) ivf.Source {
 	vectors := column.NewVectors(rows, codebook.Dimension())
 	data, err := codec.Encode(rabitq.BuildInput{Codebook: codebook.Codebook, Vectors: vectors, Lists: lists})
 	require.NoError(t, err)
@@ -102,7 +116,11 @@ func buildRun(t testing.TB, codec index.Codec, codebook *ivf.Codebook, rows []fl
 }
 
 func buildBuffer(codebook *ivf.Codebook, rows []float32) ivf.Source {
-	source := ivf.Source{Buffer: ivf.NewBuffer(codebook), Vectors: column.NewVectors(rows, codebook.Dimension()), RowCount: len(rows) / codebook.Dimension()}
+	source := ivf.Source{
+		Buffer:   ivf.NewBuffer(codebook),
+		Vectors:  column.NewVectors(rows, codebook.Dimension()),
+		RowCount: len(rows) / codebook.Dimension(),
+	}
 	source.Buffer.Append(source.Vectors, source.RowCount)
 	return source
 }
@@ -115,10 +133,18 @@ func buildMixedSources(t testing.TB, codebook *ivf.Codebook, rows []float32) []i
 		rowCount := len(rows) / dimension
 		return rows[rowCount*startPercent/100*dimension : rowCount*endPercent/100*dimension]
 	}
-	return append(slices.Concat(buildRun(t, allCodecs[0], codebook, getPart(0, 35), 2), buildRun(t, allCodecs[1], codebook, getPart(35, 70), 3)),
+	return append(
+		slices.Concat(
+			buildRun(t, allCodecs[0], codebook, getPart(0, 35), 2),
+			buildRun(t, allCodecs[1], codebook, getPart(35, 70), 3),
+		),
 		buildIndexSource(t, allCodecs[1], codebook, getPart(70, 85), assignRows(codebook, getPart(70, 85))),
 		buildBuffer(codebook, getPart(85, 99)),
-		ivf.Source{Vectors: column.NewVectors(getPart(99, 100), dimension), RowCount: len(getPart(99, 100)) / dimension})
+		ivf.Source{
+			Vectors:  column.NewVectors(getPart(99, 100), dimension),
+			RowCount: len(getPart(99, 100)) / dimension,
+		},
+	)
 }
 
 type bitmapFilter struct {
@@ -205,7 +231,13 @@ func measureRecall(t testing.TB, template ivf.Query, queries [][]float32, source
 		if template.MaxDistance == nil {
 			assert.Len(t, hits, len(expected))
 		}
-		assert.True(t, slices.IsSortedFunc(hits, func(left, right ivf.Hit) int { return cmp.Compare(left.Distance, right.Distance) }))
+		assert.True(
+			t,
+			slices.IsSortedFunc(
+				hits,
+				func(left, right ivf.Hit) int { return cmp.Compare(left.Distance, right.Distance) },
+			),
+		)
 		seen := map[ivf.Hit]bool{}
 		for _, hit := range hits {
 			source := &sources[hit.Source]

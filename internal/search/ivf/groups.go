@@ -36,13 +36,23 @@ func (c *Codebook) resetGroups() {
 	groupCount := c.getGroupCount()
 	starts, firstRows := make([]uint32, groupCount+1), make([]uint32, groupCount+1)
 	for group, size := range c.Parameters.GroupSizes {
-		starts[group+1], firstRows[group+1] = starts[group]+size, firstRows[group]+uint32(roundUp(int(size), simd.NibbleBlockRows))
+		starts[group+1], firstRows[group+1] = starts[group]+size, firstRows[group]+uint32(
+			roundUp(int(size), simd.NibbleBlockRows),
+		)
 	}
 	rowCount := int(firstRows[groupCount])
 	c.squaredNorms, c.groupTable = make([]float32, c.ListCount()), groupTable{
-		starts: starts, firstRows: firstRows, centerCodes: make([]int8, groupCount*c.CodeDimension), centerScales: make([]float32, groupCount),
-		offsets: simd.NewNibbleMatrix(rowCount, c.CodeDimension), squaredErrors: make([]float32, c.ListCount()),
-		nearest: scoreBiases{simd.NewTiles(groupCount, c.CodeDimension), make([]float32, groupCount), slices.Repeat([]float32{infinity}, rowCount)},
+		starts:        starts,
+		firstRows:     firstRows,
+		centerCodes:   make([]int8, groupCount*c.CodeDimension),
+		centerScales:  make([]float32, groupCount),
+		offsets:       simd.NewNibbleMatrix(rowCount, c.CodeDimension),
+		squaredErrors: make([]float32, c.ListCount()),
+		nearest: scoreBiases{
+			simd.NewTiles(groupCount, c.CodeDimension),
+			make([]float32, groupCount),
+			slices.Repeat([]float32{infinity}, rowCount),
+		},
 	}
 }
 
@@ -67,7 +77,16 @@ func (c *Codebook) getCenterCodes(group int) []int8 {
 
 // buildGroup derives a group from the centroids of its lists. Different groups can be built concurrently.
 func (c *Codebook) buildGroup(group int) {
-	center, centroid, rounded := make([]float32, c.CodeDimension), make([]float32, c.CodeDimension), make([]float32, c.CodeDimension)
+	center, centroid, rounded := make(
+		[]float32,
+		c.CodeDimension,
+	), make(
+		[]float32,
+		c.CodeDimension,
+	), make(
+		[]float32,
+		c.CodeDimension,
+	)
 	start, end := c.getGroupLists(group)
 	for list := start; list < end; list++ {
 		addScaledCodes(center, c.Parameters.CentroidScales[list]/float32(end-start), c.GetCentroidCodes(list))
@@ -86,17 +105,35 @@ func (c *Codebook) buildGroup(group int) {
 		row := c.firstRows[group] + list - start
 		c.offsets.SetRow(int(row), rounded)
 		addScaledCodes(rounded, c.centerScales[group], codes)
-		c.squaredNorms[list], c.nearest.rows[row], c.squaredErrors[list] = simd.Dot(centroid, centroid), simd.Dot(rounded, rounded), simd.SquaredL2(centroid, rounded)
+		c.squaredNorms[list], c.nearest.rows[row], c.squaredErrors[list] = simd.Dot(
+			centroid,
+			centroid,
+		), simd.Dot(
+			rounded,
+			rounded,
+		), simd.SquaredL2(
+			centroid,
+			rounded,
+		)
 	}
 }
 
 func (c *Codebook) setCenterRow(biases *scoreBiases, group int) {
-	biases.centerTiles[group/simd.TileRows].SetRow(group%simd.TileRows, c.getCenterCodes(group), c.centerScales[group], biases.groups[group])
+	biases.centerTiles[group/simd.TileRows].SetRow(
+		group%simd.TileRows,
+		c.getCenterCodes(group),
+		c.centerScales[group],
+		biases.groups[group],
+	)
 }
 
 // shiftBiases returns the biases of the L2 distance plus one offset per list.
 func (c *Codebook) shiftBiases(offsets []float32) scoreBiases {
-	biases := scoreBiases{simd.NewTiles(c.getGroupCount(), c.CodeDimension), slices.Clone(c.nearest.groups), slices.Clone(c.nearest.rows)}
+	biases := scoreBiases{
+		simd.NewTiles(c.getGroupCount(), c.CodeDimension),
+		slices.Clone(c.nearest.groups),
+		slices.Clone(c.nearest.rows),
+	}
 	for group := range biases.groups {
 		start, end := c.getGroupLists(group)
 		for list := start; list < end; list++ {

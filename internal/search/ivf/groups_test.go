@@ -27,7 +27,14 @@ func TestGroupedRankingKeepsRecall(t *testing.T) {
 	for _, metric := range allMetrics {
 		c := newGroupedCollection(t, metric)
 		for k, queryCount := range map[int]int{10: 200, 1000: 20} {
-			assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: k}, c.queries[:queryCount], c.sources), 0.95, "%v, k = %d", metric, k)
+			assert.GreaterOrEqual(
+				t,
+				measureRecall(t, ivf.Query{Metric: metric, K: k}, c.queries[:queryCount], c.sources),
+				0.95,
+				"%v, k = %d",
+				metric,
+				k,
+			)
 		}
 	}
 }
@@ -49,7 +56,12 @@ func TestNodesExtendTheLevelsOfTheProxy(t *testing.T) {
 				if index%5 == 0 {
 					probes = probes[:len(probes)*(50+index)/100]
 				}
-				recall += measureRecall(t, ivf.Query{Metric: metricL2, K: 10, Probes: probes}, [][]float32{vector}, sources) / 50
+				recall += measureRecall(
+					t,
+					ivf.Query{Metric: metricL2, K: 10, Probes: probes},
+					[][]float32{vector},
+					sources,
+				) / 50
 				if index < 5 {
 					query := ivf.Query{Vector: vector, Metric: metricL2, K: 100_000, Probes: probes}
 					hits := searchSources(query, sources)
@@ -78,16 +90,28 @@ func TestRecallHoldsForClustersThatTrainingHasNotSeen(t *testing.T) {
 		source.FillQuery(uint64(row)+1<<40, float64(row)/rowCount, rows[row*dimension:][:dimension])
 	})
 	sources := buildRun(t, allCodecs[1], trainCodebook(t, rows[:len(rows)/2], dimension, metricL2), rows, 1)
-	require.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, getQueries(source, 300), sources), 0.95)
+	require.GreaterOrEqual(
+		t,
+		measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, getQueries(source, 300), sources),
+		0.95,
+	)
 }
 
 func TestRecallHoldsInASmallCollectionThatHasDriftedFromTheQueries(t *testing.T) {
 	const dimension = 128
 	for _, rowCount := range []int{4300, 20_000} {
 		// The last rows have moved by 10 cluster radii.
-		source := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: dimension, Seed: 7, DriftRowCount: uint64(rowCount / 10)})
+		source := dataset.NewSynthetic(
+			dataset.SyntheticConfig{Dimension: dimension, Seed: 7, DriftRowCount: uint64(rowCount / 10)},
+		)
 		rows := dataset.GetRows(source, 0, rowCount)
 		sources := buildRun(t, allCodecs[1], trainCodebook(t, rows, dimension, metricL2), rows, 1)
-		assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, getQueries(source, 300), sources), 0.95, "%d rows", rowCount)
+		assert.GreaterOrEqual(
+			t,
+			measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, getQueries(source, 300), sources),
+			0.95,
+			"%d rows",
+			rowCount,
+		)
 	}
 }

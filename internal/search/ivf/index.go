@@ -41,7 +41,12 @@ func NewIndex(codebook *Codebook, stored *rabitq.Index, vectors column.Vectors) 
 }
 
 func newIndex(codebook *Codebook, layout rabitq.Layout, refiner rabitq.Refiner) *Index {
-	x := &Index{codebook: codebook, layout: layout, refiner: refiner, groups: make([]positionGroup, layout.RowCount()/32+1)}
+	x := &Index{
+		codebook: codebook,
+		layout:   layout,
+		refiner:  refiner,
+		groups:   make([]positionGroup, layout.RowCount()/32+1),
+	}
 	for index, end := range layout.Offsets[1:] {
 		if start := layout.Offsets[index]; start < end {
 			x.groups[start/32].starts |= 1 << (start % 32)

@@ -41,7 +41,11 @@ func (t *Trainer) clusterRows(ctx context.Context, listCount int) error {
 		return t.runKMeans(ctx, len(t.lists), appendSeeds(nil, 0, listCount, 0))
 	}
 	groupCount := int(groupsPerRootList * math.Sqrt(float64(listCount)))
-	if err := t.runKMeans(ctx, min(len(t.lists), groupCount*sampleRowsPerGroup), appendSeeds(nil, 0, groupCount, 0)); err != nil {
+	if err := t.runKMeans(
+		ctx,
+		min(len(t.lists), groupCount*sampleRowsPerGroup),
+		appendSeeds(nil, 0, groupCount, 0),
+	); err != nil {
 		return err
 	}
 	// Rows that are sorted by group find their centroids in the cache. Each half stays a uniform sample.
@@ -53,7 +57,12 @@ func (t *Trainer) clusterRows(ctx context.Context, listCount int) error {
 			for index, row := range rows {
 				halfTargets[row] = sortedCount + index
 			}
-			centroids = appendSeeds(centroids, sortedCount, min(sortedCount+len(rows), halfCount)*listCount/halfCount-len(centroids), group)
+			centroids = appendSeeds(
+				centroids,
+				sortedCount,
+				min(sortedCount+len(rows), halfCount)*listCount/halfCount-len(centroids),
+				group,
+			)
 			sortedCount += len(rows)
 		}
 	}
@@ -117,7 +126,9 @@ func (t *Trainer) setCentroids(ctx context.Context, centroids []centroid, movesL
 				scorer[0].resetScorer(&c.groupTable, &c.nearest)
 				scorer[0].setCodes(listCodes, scales[list])
 				c.scoreCenters(scorer[:])
-				centroids[list].group = uint32(max(slices.Index(scorer[0].centerScores[:c.getGroupCount()], scorer[0].minCenterScore), 0))
+				centroids[list].group = uint32(
+					max(slices.Index(scorer[0].centerScores[:c.getGroupCount()], scorer[0].minCenterScore), 0),
+				)
 			}
 		}
 	}); err != nil {
@@ -138,7 +149,12 @@ func (t *Trainer) setCentroids(ctx context.Context, centroids []centroid, movesL
 			for _, row := range unsorted[list].rows {
 				t.lists[row] = uint32(len(p.CentroidScales))
 			}
-			p.CentroidCodes, p.CentroidScales = append(p.CentroidCodes, codes[int(list)*dimension:][:dimension]...), append(p.CentroidScales, scales[list])
+			p.CentroidCodes, p.CentroidScales = append(
+				p.CentroidCodes,
+				codes[int(list)*dimension:][:dimension]...), append(
+				p.CentroidScales,
+				scales[list],
+			)
 		}
 		if len(lists) > 0 {
 			p.GroupSizes = append(p.GroupSizes, uint32(len(lists)))
@@ -215,7 +231,10 @@ func groupIndexes(lists []uint32, listCount int) [][]uint32 {
 // splitLargeLists gives the centroid of each very small list half of the rows of a large list.
 // Queries probe large lists most often, so even lists reduce the rows scanned.
 func splitLargeLists(centroids []centroid, rowCount int) {
-	slices.SortStableFunc(centroids, func(left, right centroid) int { return cmp.Compare(len(left.rows), len(right.rows)) })
+	slices.SortStableFunc(
+		centroids,
+		func(left, right centroid) int { return cmp.Compare(len(left.rows), len(right.rows)) },
+	)
 	meanSize := float64(rowCount) / float64(len(centroids))
 	for small, large := 0, len(centroids)-1; small < large; small, large = small+1, large-1 {
 		rows := centroids[large].rows

@@ -56,7 +56,10 @@ func (r *ranker) fitLevels() {
 // prepareLevels scores the lists that a selective filter may need, and returns the capacity that appendLevels needs.
 func (r *ranker) prepareLevels() int {
 	c := r.codebook
-	r.scoreLists(min(c.getScoredGroupCount(filteredProbeFactor*len(r.probes)), maxEncodedLevels*c.getGroupCount()/c.ListCount()), 0)
+	r.scoreLists(
+		min(c.getScoredGroupCount(filteredProbeFactor*len(r.probes)), maxEncodedLevels*c.getGroupCount()/c.ListCount()),
+		0,
+	)
 	r.fitLevels()
 	return levelsHeaderSize + 2*len(r.groups) + r.coveredListCount + simd.NibbleBlockRows
 }
@@ -235,7 +238,8 @@ func (p *plan) estimateListDistance(list uint32) float32 {
 	if level := float32(p.levels[list]); level < maxLevel && !p.hasListDistance(list) {
 		step := 1 / p.scale
 		distance := p.squaredNorm + p.base + level*level*step - p.codebook.rankOffsets[list]
-		if (2*level+1)*step+scoreError*p.squaredNorm <= maxLevelError*distance && distance >= minRoundedDistance*p.codebook.squaredErrors[list] {
+		if (2*level+1)*step+scoreError*p.squaredNorm <= maxLevelError*distance &&
+			distance >= minRoundedDistance*p.codebook.squaredErrors[list] {
 			return distance
 		}
 	}

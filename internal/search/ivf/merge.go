@@ -122,7 +122,10 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	for _, input := range inputs {
 		rowCount, shift = rowCount+input.LiveRowCount, max(shift, bits.Len(uint(input.Index.RowCount())))
 	}
-	layout := rabitq.Layout{Offsets: make([]uint32, codebook.ListCount()+1), Codes: paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension()))}
+	layout := rabitq.Layout{
+		Offsets: make([]uint32, codebook.ListCount()+1),
+		Codes:   paging.Allocate[byte](rabitq.GetCodesSize(rowCount, codebook.Dimension())),
+	}
 	origins := Origins{paging.Allocate[uint32](rowCount)[:0], uint32(shift)}
 	rowWords := rabitq.GetCodeRowSize(codebook.Dimension()) / 4
 	var rows []mergedRow

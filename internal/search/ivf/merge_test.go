@@ -30,7 +30,10 @@ func mergeSources(sources []ivf.Source) ivf.Source {
 func TestMergedIndexGivesTheHitsOfItsMembers(t *testing.T) {
 	for _, metric := range allMetrics {
 		c := getCollection(t, metric)
-		members := slices.DeleteFunc(filterSources(c.sources, matchRandomShare(0.9)), func(source ivf.Source) bool { return source.Index == nil })
+		members := slices.DeleteFunc(
+			filterSources(c.sources, matchRandomShare(0.9)),
+			func(source ivf.Source) bool { return source.Index == nil },
+		)
 		merged := mergeSources(members)
 		searchMerged := func(query ivf.Query) []ivf.Hit {
 			hits := searchSources(query, []ivf.Source{merged})
@@ -48,7 +51,12 @@ func TestMergedIndexGivesTheHitsOfItsMembers(t *testing.T) {
 		for _, vector := range c.queries[:100] {
 			query := ivf.Query{Vector: vector, Metric: metric, K: 10}
 			expected := searchSources(query, members)
-			sharedCount += len(slices.DeleteFunc(searchMerged(query), func(hit ivf.Hit) bool { return !slices.Contains(expected, hit) }))
+			sharedCount += len(
+				slices.DeleteFunc(
+					searchMerged(query),
+					func(hit ivf.Hit) bool { return !slices.Contains(expected, hit) },
+				),
+			)
 		}
 		assert.GreaterOrEqual(t, sharedCount, 980, metric)
 	}

@@ -68,7 +68,16 @@ func TestRecallHoldsUnderIndexedFilters(t *testing.T) {
 			for name, matches := range map[string]func([]float32) bool{"random": matchRandomShare(share), "correlated": matchNearestShare(c.rows, testDimension, share)} {
 				for _, hasMasks := range []bool{false, true} {
 					sources := indexFilters(filterSources(c.sources, matches), hasMasks)
-					assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: 10}, c.queries[:100], sources), 0.95, "%v %s %v %v", metric, name, share, hasMasks)
+					assert.GreaterOrEqual(
+						t,
+						measureRecall(t, ivf.Query{Metric: metric, K: 10}, c.queries[:100], sources),
+						0.95,
+						"%v %s %v %v",
+						metric,
+						name,
+						share,
+						hasMasks,
+					)
 				}
 			}
 		}
@@ -86,7 +95,13 @@ func TestRecallHoldsUnderAFilterThatSurroundsTheQuery(t *testing.T) {
 	}
 	sources := indexFilters(filterSources(c.sources, matches), true)
 	for _, k := range []int{10, 100} {
-		assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: k}, queries, sources), 0.95, "k = %d", k)
+		assert.GreaterOrEqual(
+			t,
+			measureRecall(t, ivf.Query{Metric: metricL2, K: k}, queries, sources),
+			0.95,
+			"k = %d",
+			k,
+		)
 	}
 }
 
@@ -95,7 +110,12 @@ func TestIndexedFilterReturnsEveryMatchOnceIfKExceedsThem(t *testing.T) {
 	for _, hasMasks := range []bool{false, true} {
 		sources := indexFilters(filterSources(c.sources, matchRandomShare(0.03)), hasMasks)
 		for _, vector := range c.queries[:10] {
-			query := ivf.Query{Vector: vector, Metric: metricL2, K: 100_000, Probes: c.codebook.Rank(nil, vector, ivf.RankOptions{K: 10, Filtered: true})}
+			query := ivf.Query{
+				Vector: vector,
+				Metric: metricL2,
+				K:      100_000,
+				Probes: c.codebook.Rank(nil, vector, ivf.RankOptions{K: 10, Filtered: true}),
+			}
 			hits := searchSources(query, sources)
 			query.Exact = true
 			require.Equal(t, searchSources(query, sources), hits)
@@ -111,7 +131,12 @@ func TestLevelsOfTheProxyGiveTheSameHitsAsLocalRanking(t *testing.T) {
 		query := ivf.Query{Vector: vector, Metric: metricL2, K: 10}
 		expected := searchSources(query, sources)
 		query.Probes = c.codebook.Rank(nil, vector, ivf.RankOptions{K: 10, Filtered: true})
-		sharedCount += len(slices.DeleteFunc(searchSources(query, sources), func(hit ivf.Hit) bool { return !slices.Contains(expected, hit) }))
+		sharedCount += len(
+			slices.DeleteFunc(
+				searchSources(query, sources),
+				func(hit ivf.Hit) bool { return !slices.Contains(expected, hit) },
+			),
+		)
 	}
 	require.GreaterOrEqual(t, sharedCount, 980)
 }

@@ -63,7 +63,9 @@ func splitDistance(value float64) (distance, residual float32) {
 	if distance = float32(value); !simd.IsFinite(distance) {
 		return distance, float32(value * math.SmallestNonzeroFloat32)
 	}
-	return distance, float32((value - float64(distance)) / max(math.Abs(float64(distance)), math.SmallestNonzeroFloat32))
+	return distance, float32(
+		(value - float64(distance)) / max(math.Abs(float64(distance)), math.SmallestNonzeroFloat32),
+	)
 }
 
 // hasUnscaledResults reports whether the last result's distance is so small or large that the float32 estimates of the

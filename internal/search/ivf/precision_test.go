@@ -20,7 +20,10 @@ func TestRowsOfEqualFloat32DistanceAreOrderedInFloat64(t *testing.T) {
 		vectors := column.Vectors{Dimension: 2, PageShift: 8, Pages: [][]float32{test.rows}}
 		sources := []ivf.Source{{Vectors: vectors, RowCount: 3}}
 		for usesFloat32, expectedRow := range map[bool]uint32{false: 2, true: 0} {
-			hits := searchSources(ivf.Query{Vector: test.query, Metric: metric, K: 2, UsesFloat32: usesFloat32}, sources)
+			hits := searchSources(
+				ivf.Query{Vector: test.query, Metric: metric, K: 2, UsesFloat32: usesFloat32},
+				sources,
+			)
 			require.Equal(t, []uint32{expectedRow, 1}, []uint32{hits[0].Row, hits[1].Row}, "%v", metric)
 			require.Equal(t, hits[0].Distance, hits[1].Distance)
 		}

@@ -56,7 +56,10 @@ func (s *listScorer) setCodes(codes []int8, scale float32) {
 
 func (s *listScorer) scoreCenterTile(tile int) {
 	scores := (*[simd.TileRows]float32)(s.centerScores[tile*simd.TileRows:])
-	s.minCenterScore = min(s.minCenterScore, s.biases.centerTiles[tile].Score(s.vector.Codes, s.vector.Multiplier, scores))
+	s.minCenterScore = min(
+		s.minCenterScore,
+		s.biases.centerTiles[tile].Score(s.vector.Codes, s.vector.Multiplier, scores),
+	)
 }
 
 func (s *listScorer) coverGroup(group int) {
@@ -91,7 +94,10 @@ func (s *listScorer) scoreGroups(groupCount int) {
 		offset := len(s.scores)
 		s.scores = slices.Grow(s.scores, rowCount+64)[:offset+rowCount]
 		base := s.centerScores[group] - s.biases.groups[group]
-		s.minScore = min(s.minScore, s.table.offsets.Score(firstRow, &s.vector, base, s.biases.rows[firstRow:], s.scores[offset:]))
+		s.minScore = min(
+			s.minScore,
+			s.table.offsets.Score(firstRow, &s.vector, base, s.biases.rows[firstRow:], s.scores[offset:]),
+		)
 	}
 }
 

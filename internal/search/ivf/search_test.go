@@ -61,7 +61,10 @@ func requireReferenceResult(t *testing.T, query ivf.Query, sources []ivf.Source)
 	for _, source := range sources {
 		for row := range source.RowCount {
 			if source.Filter == nil || source.Filter.Matches(uint32(row)) {
-				expected = append(expected, computeReferenceDistance(query.Metric, query.Vector, source.Vectors.Row(row)))
+				expected = append(
+					expected,
+					computeReferenceDistance(query.Metric, query.Vector, source.Vectors.Row(row)),
+				)
 			}
 		}
 	}
@@ -71,7 +74,12 @@ func requireReferenceResult(t *testing.T, query ivf.Query, sources []ivf.Source)
 	for rank, hit := range hits {
 		tolerance := 1e-4 * (1 + math.Abs(expected[0]) + math.Abs(expected[rank]))
 		require.InDelta(t, expected[rank], hit.Distance, tolerance)
-		require.InDelta(t, computeReferenceDistance(query.Metric, query.Vector, sources[hit.Source].Vectors.Row(int(hit.Row))), hit.Distance, tolerance)
+		require.InDelta(
+			t,
+			computeReferenceDistance(query.Metric, query.Vector, sources[hit.Source].Vectors.Row(int(hit.Row))),
+			hit.Distance,
+			tolerance,
+		)
 	}
 }
 
@@ -90,7 +98,14 @@ func TestDefaultRecallHoldsForEachMetricAndK(t *testing.T) {
 	for _, metric := range allMetrics {
 		c := getCollection(t, metric)
 		for k, queryCount := range map[int]int{1: 300, 10: 300, 100: 100, 1000: 30, 16384: 2} {
-			assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: k}, c.queries[:queryCount], c.sources), 0.95, "%v, k = %d", metric, k)
+			assert.GreaterOrEqual(
+				t,
+				measureRecall(t, ivf.Query{Metric: metric, K: k}, c.queries[:queryCount], c.sources),
+				0.95,
+				"%v, k = %d",
+				metric,
+				k,
+			)
 		}
 	}
 }
@@ -99,7 +114,14 @@ func TestRecallHoldsUnderFilters(t *testing.T) {
 	c := getCollection(t, metricL2)
 	for _, share := range []float64{0.001, 0.01, 0.1, 0.5, 0.9} {
 		for name, matches := range map[string]func([]float32) bool{"random": matchRandomShare(share), "correlated": matchNearestShare(c.rows, testDimension, share)} {
-			assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, c.queries, filterSources(c.sources, matches)), 0.95, "%s filter of share %g", name, share)
+			assert.GreaterOrEqual(
+				t,
+				measureRecall(t, ivf.Query{Metric: metricL2, K: 10}, c.queries, filterSources(c.sources, matches)),
+				0.95,
+				"%s filter of share %g",
+				name,
+				share,
+			)
 		}
 	}
 }
@@ -155,12 +177,37 @@ func TestFewerMatchesThanKAreAllReturned(t *testing.T) {
 
 func TestRecallHoldsAfterGrowthDriftAndShrinking(t *testing.T) {
 	const trainedRowCount = 20_000
-	source := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: testDimension, Seed: 3, DriftStart: trainedRowCount, DriftRowCount: 6 * trainedRowCount})
+	source := dataset.NewSynthetic(
+		dataset.SyntheticConfig{
+			Dimension:     testDimension,
+			Seed:          3,
+			DriftStart:    trainedRowCount,
+			DriftRowCount: 6 * trainedRowCount,
+		},
+	)
 	rows := dataset.GetRows(source, 0, 4*trainedRowCount)
 	codebook := trainCodebook(t, rows[:trainedRowCount*testDimension], testDimension, metricL2)
-	query, driftedQueries := ivf.Query{Metric: metricL2, K: 10}, slices.Collect(slices.Chunk(dataset.GetRows(source, 4*trainedRowCount, 300), testDimension))
-	assert.GreaterOrEqual(t, measureRecall(t, query, driftedQueries, buildRun(t, allCodecs[1], codebook, rows, 1)), 0.95)
-	assert.GreaterOrEqual(t, measureRecall(t, query, getQueries(source, 300), buildRun(t, allCodecs[1], codebook, rows[:trainedRowCount/4*testDimension], 1)), 0.95)
+	query, driftedQueries := ivf.Query{
+		Metric: metricL2,
+		K:      10,
+	}, slices.Collect(
+		slices.Chunk(dataset.GetRows(source, 4*trainedRowCount, 300), testDimension),
+	)
+	assert.GreaterOrEqual(
+		t,
+		measureRecall(t, query, driftedQueries, buildRun(t, allCodecs[1], codebook, rows, 1)),
+		0.95,
+	)
+	assert.GreaterOrEqual(
+		t,
+		measureRecall(
+			t,
+			query,
+			getQueries(source, 300),
+			buildRun(t, allCodecs[1], codebook, rows[:trainedRowCount/4*testDimension], 1),
+		),
+		0.95,
+	)
 }
 
 func TestSourcesMayUseDifferentCodebooksAndMetrics(t *testing.T) {
@@ -168,8 +215,15 @@ func TestSourcesMayUseDifferentCodebooksAndMetrics(t *testing.T) {
 	third := testRowCount / 3 * testDimension
 	sources := slices.Concat(
 		buildRun(t, allCodecs[0], c.codebook, c.rows[:third], 1),
-		buildRun(t, allCodecs[1], trainCodebook(t, c.rows[:third], testDimension, metricInnerProduct), c.rows[third:2*third], 1),
-		buildRun(t, allCodecs[1], getCollection(t, metricL2).codebook, c.rows[2*third:], 1))
+		buildRun(
+			t,
+			allCodecs[1],
+			trainCodebook(t, c.rows[:third], testDimension, metricInnerProduct),
+			c.rows[third:2*third],
+			1,
+		),
+		buildRun(t, allCodecs[1], getCollection(t, metricL2).codebook, c.rows[2*third:], 1),
+	)
 	require.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricInnerProduct, K: 10}, c.queries, sources), 0.95)
 }
 
@@ -191,7 +245,11 @@ func TestProbeCountOverridesTheDefault(t *testing.T) {
 		searcher.Search(&ivf.Query{Vector: c.queries[0], Metric: metricL2, K: 1, ProbeCount: probeCount}, c.sources)
 		require.Equal(t, probeCount, searcher.GetStatistics().ProbedLists)
 	}
-	require.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metricL2, K: 10, ProbeCount: math.MaxUint32}, c.queries[:100], c.sources), 0.99)
+	require.GreaterOrEqual(
+		t,
+		measureRecall(t, ivf.Query{Metric: metricL2, K: 10, ProbeCount: math.MaxUint32}, c.queries[:100], c.sources),
+		0.99,
+	)
 }
 
 func TestHashFractionKeepsTheMergedResult(t *testing.T) {
@@ -205,7 +263,10 @@ func TestHashFractionKeepsTheMergedResult(t *testing.T) {
 	for _, vector := range c.queries {
 		limit := searchSources(ivf.Query{Vector: vector, Metric: metricL2, K: k, Exact: true}, c.sources)[k-1].Distance
 		for _, sources := range shards {
-			hits := searchSources(ivf.Query{Vector: vector, Metric: metricL2, K: k, HashFraction: 1.0 / shardCount}, sources)
+			hits := searchSources(
+				ivf.Query{Vector: vector, Metric: metricL2, K: k, HashFraction: 1.0 / shardCount},
+				sources,
+			)
 			require.Len(t, hits, k)
 			foundCount += len(slices.DeleteFunc(hits, func(hit ivf.Hit) bool { return hit.Distance > limit }))
 		}
@@ -249,7 +310,10 @@ func TestDistanceRangeIsHalfOpen(t *testing.T) {
 			query := ivf.Query{Vector: vector, Metric: metric, K: 301, Exact: true}
 			nearest := searchSources(query, c.sources)
 			query.K, query.MinDistance, query.MaxDistance = 100, &nearest[280].Distance, &nearest[300].Distance
-			expected := slices.DeleteFunc(slices.Clone(nearest), func(hit ivf.Hit) bool { return hit.Distance < *query.MinDistance || hit.Distance >= *query.MaxDistance })
+			expected := slices.DeleteFunc(
+				slices.Clone(nearest),
+				func(hit ivf.Hit) bool { return hit.Distance < *query.MinDistance || hit.Distance >= *query.MaxDistance },
+			)
 			require.Equal(t, expected, searchSources(query, c.sources))
 			query.Exact = false
 			hits := searchSources(query, c.sources)
@@ -270,9 +334,14 @@ func TestIdenticalVectorsAreOrderedByTiesWithoutScoringEach(t *testing.T) {
 	codebook := trainCodebook(t, rows, testDimension, metricL2)
 	for _, codec := range allCodecs {
 		sources := []ivf.Source{buildIndexSource(t, codec, codebook, rows, assignRows(codebook, rows))}
-		query := ivf.Query{Vector: rows[:testDimension], Metric: metricL2, K: 10, CompareTies: func(left, right ivf.Hit) int {
-			return cmp.Compare(dataset.Hash(uint64(left.Row)), dataset.Hash(uint64(right.Row)))
-		}}
+		query := ivf.Query{
+			Vector: rows[:testDimension],
+			Metric: metricL2,
+			K:      10,
+			CompareTies: func(left, right ivf.Hit) int {
+				return cmp.Compare(dataset.Hash(uint64(left.Row)), dataset.Hash(uint64(right.Row)))
+			},
+		}
 		var searcher ivf.Searcher
 		hits := searcher.Search(&query, sources)
 		query.Exact = true
@@ -287,7 +356,10 @@ func TestAnyDimensionFindsAStoredRow(t *testing.T) {
 		codebook := trainCodebook(t, rows, dimension, metricL2)
 		for _, source := range append(buildRun(t, allCodecs[1], codebook, rows, 1), buildBuffer(codebook, rows)) {
 			for row := range min(rowCount, 20) {
-				hits := searchSources(ivf.Query{Vector: source.Vectors.Row(row), Metric: metricL2, K: 1}, []ivf.Source{source})
+				hits := searchSources(
+					ivf.Query{Vector: source.Vectors.Row(row), Metric: metricL2, K: 1},
+					[]ivf.Source{source},
+				)
 				require.Len(t, hits, 1)
 				require.Zero(t, hits[0].Distance, "dimension %d", dimension)
 			}
@@ -314,7 +386,17 @@ func (g gaussianSource) FillQuery(index uint64, _ float64, vector []float32) {
 func TestRecallHoldsForQueriesUnlikeTheRows(t *testing.T) {
 	for _, metric := range allMetrics {
 		c := getCollection(t, metric)
-		assert.GreaterOrEqual(t, measureRecall(t, ivf.Query{Metric: metric, K: 10}, getQueries(gaussianSource(testDimension), 200), c.sources), 0.95, metric)
+		assert.GreaterOrEqual(
+			t,
+			measureRecall(
+				t,
+				ivf.Query{Metric: metric, K: 10},
+				getQueries(gaussianSource(testDimension), 200),
+				c.sources,
+			),
+			0.95,
+			metric,
+		)
 	}
 }
 
@@ -335,7 +417,11 @@ func TestExtremeMagnitudesGiveKOrderedHits(t *testing.T) {
 				queries = append(queries, query)
 			}
 			sources := buildMixedSources(t, trainCodebook(t, rows, dimension, metric), rows)
-			require.Positive(t, measureRecall(t, ivf.Query{Metric: metric, K: 50}, queries, sources), fmt.Sprint(metric, rowScales))
+			require.Positive(
+				t,
+				measureRecall(t, ivf.Query{Metric: metric, K: 50}, queries, sources),
+				fmt.Sprint(metric, rowScales),
+			)
 		}
 	}
 }
@@ -353,8 +439,16 @@ func TestBufferReadersSeeExactlyTheirVisibleRows(t *testing.T) {
 					continue
 				}
 				sources := []ivf.Source{{Buffer: buffer, Vectors: vectors, RowCount: visible}}
-				assert.Equal(t, []ivf.Hit{{Row: uint32(visible - 1)}}, searchSources(ivf.Query{Vector: vectors.Row(visible - 1), Metric: metricL2, K: 1}, sources))
-				assert.Less(t, int(searchSources(ivf.Query{Vector: vectors.Row(visible), Metric: metricL2, K: 1}, sources)[0].Row), visible)
+				assert.Equal(
+					t,
+					[]ivf.Hit{{Row: uint32(visible - 1)}},
+					searchSources(ivf.Query{Vector: vectors.Row(visible - 1), Metric: metricL2, K: 1}, sources),
+				)
+				assert.Less(
+					t,
+					int(searchSources(ivf.Query{Vector: vectors.Row(visible), Metric: metricL2, K: 1}, sources)[0].Row),
+					visible,
+				)
 			}
 		})
 	}

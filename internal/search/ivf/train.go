@@ -52,12 +52,23 @@ type TrainConfig struct {
 }
 
 func getListCount(rowCount, shardCount int) int {
-	return max(min(int(listsPerRootRow*math.Sqrt(float64(rowCount))), rowCount/(minRowsPerList+minRowsPerShard*max(shardCount, 1)), rabitq.MaxListCount), 1)
+	return max(
+		min(
+			int(listsPerRootRow*math.Sqrt(float64(rowCount))),
+			rowCount/(minRowsPerList+minRowsPerShard*max(shardCount, 1)),
+			rabitq.MaxListCount,
+		),
+		1,
+	)
 }
 
 // GetSampleRowCount returns how many uniformly sampled rows training needs. Fewer rows give fewer lists.
 func GetSampleRowCount(collectionRowCount, dimension int) int {
-	return min(collectionRowCount, max(getListCount(collectionRowCount, 1)*sampleRowsPerList, minSampleRows), maxSampleBytes/(rabitq.GetCodeDimension(max(dimension, 1))+sampleRowOverhead))
+	return min(
+		collectionRowCount,
+		max(getListCount(collectionRowCount, 1)*sampleRowsPerList, minSampleRows),
+		maxSampleBytes/(rabitq.GetCodeDimension(max(dimension, 1))+sampleRowOverhead),
+	)
 }
 
 // Trainer collects a sample as int8 rows of the estimate space, and trains one codebook from it.
@@ -90,7 +101,11 @@ func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, 
 	var rows [][]float32
 	for _, run := range pilot {
 		if len(run) == 0 || len(run)%config.Dimension != 0 {
-			return nil, fmt.Errorf("sample length %d is not a positive multiple of dimension %d", len(run), config.Dimension)
+			return nil, fmt.Errorf(
+				"sample length %d is not a positive multiple of dimension %d",
+				len(run),
+				config.Dimension,
+			)
 		}
 		for row, count := 0, len(run)/config.Dimension; row < count; row += count*len(pilot)/minSampleRows + 1 {
 			rows = append(rows, replaceOverflow(run[row*config.Dimension:][:config.Dimension]))
@@ -103,8 +118,10 @@ func NewTrainer(config TrainConfig, rowCount int, pilot [][]float32) (*Trainer, 
 		config.Go = func(run func()) { go run() }
 	}
 	t := &Trainer{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), codes: make([]int8, rowCount*rabitq.GetCodeDimension(config.Dimension)),
-		rows: make([]sampleRow, rowCount),
+		config: config,
+		random: rand.New(rand.NewPCG(config.Seed, 0)),
+		codes:  make([]int8, rowCount*rabitq.GetCodeDimension(config.Dimension)),
+		rows:   make([]sampleRow, rowCount),
 	}
 	t.codebook = &Codebook{Codebook: rabitq.NewTransform(t.measureRows(t.dropPilotOutliers(rows)))}
 	return t, nil
@@ -139,7 +156,12 @@ func Train(ctx context.Context, sample []float32, config TrainConfig) (*Codebook
 	if err != nil {
 		return nil, err
 	}
-	if err := t.runParallel(ctx, rowCount, 1024, func(start, end int) { t.SetRows(start, sample[start*config.Dimension:end*config.Dimension]) }); err != nil {
+	if err := t.runParallel(
+		ctx,
+		rowCount,
+		1024,
+		func(start, end int) { t.SetRows(start, sample[start*config.Dimension:end*config.Dimension]) },
+	); err != nil {
 		return nil, err
 	}
 	return t.Train(ctx)
@@ -150,7 +172,10 @@ func (t *Trainer) Train(ctx context.Context) (*Codebook, error) {
 	t.dropOutliers()
 	t.shuffleRows()
 	t.lists = make([]uint32, len(t.rows)-min(cmp.Or(t.config.QueryCount, calibrationQueryCount), len(t.rows)/4))
-	listCount := min(getListCount(max(t.config.CollectionRowCount, len(t.lists)), t.config.ShardCount), max(len(t.lists)/minSampleRowsPerList, 1))
+	listCount := min(
+		getListCount(max(t.config.CollectionRowCount, len(t.lists)), t.config.ShardCount),
+		max(len(t.lists)/minSampleRowsPerList, 1),
+	)
 	if err := t.clusterRows(ctx, listCount); err != nil {
 		return nil, err
 	}
@@ -219,7 +244,11 @@ func (t *Trainer) shuffleRows() {
 
 func (t *Trainer) swapRows(left, right int) {
 	t.rows[left], t.rows[right] = t.rows[right], t.rows[left]
-	leftWords, rightWords := column.Cast[uint64](column.Cast[byte](t.getCodes(left))), column.Cast[uint64](column.Cast[byte](t.getCodes(right)))
+	leftWords, rightWords := column.Cast[uint64](
+		column.Cast[byte](t.getCodes(left)),
+	), column.Cast[uint64](
+		column.Cast[byte](t.getCodes(right)),
+	)
 	for index, word := range leftWords {
 		leftWords[index], rightWords[index] = rightWords[index], word
 	}
@@ -238,7 +267,12 @@ func (t *Trainer) measureRows(rows [][]float32) rabitq.Parameters {
 		}
 		squaredNorms += float64(simd.Dot(row, row))
 	}
-	parameters := rabitq.Parameters{Dimension: t.config.Dimension, Metric: t.config.Metric, RotationSeed: t.random.Uint64(), QueryNorm: 1}
+	parameters := rabitq.Parameters{
+		Dimension:    t.config.Dimension,
+		Metric:       t.config.Metric,
+		RotationSeed: t.random.Uint64(),
+		QueryNorm:    1,
+	}
 	for _, sum := range sums {
 		parameters.Mean = append(parameters.Mean, float32(sum/float64(len(rows))))
 	}

@@ -17,7 +17,11 @@ func TestTrainingIsIndependentOfParallelism(t *testing.T) {
 	original := slices.Clone(rows)
 	var results []rabitq.Parameters
 	for _, parallelism := range []int{1, 5} {
-		codebook, err := ivf.Train(t.Context(), rows, ivf.TrainConfig{Dimension: 20, Metric: metricCosine, CollectionRowCount: 1e6, Parallelism: parallelism})
+		codebook, err := ivf.Train(
+			t.Context(),
+			rows,
+			ivf.TrainConfig{Dimension: 20, Metric: metricCosine, CollectionRowCount: 1e6, Parallelism: parallelism},
+		)
 		require.NoError(t, err)
 		results = append(results, codebook.Parameters)
 	}
@@ -28,12 +32,16 @@ func TestTrainingIsIndependentOfParallelism(t *testing.T) {
 func TestTrainingStopsWhenCancelled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	startedCount := 0
-	_, err := ivf.Train(ctx, dataset.GetRows(newSynthetic(20), 0, 4000), ivf.TrainConfig{Dimension: 20, Metric: metricL2, Parallelism: 1, Go: func(run func()) {
-		if startedCount++; startedCount == 3 {
-			cancel()
-		}
-		go run()
-	}})
+	_, err := ivf.Train(
+		ctx,
+		dataset.GetRows(newSynthetic(20), 0, 4000),
+		ivf.TrainConfig{Dimension: 20, Metric: metricL2, Parallelism: 1, Go: func(run func()) {
+			if startedCount++; startedCount == 3 {
+				cancel()
+			}
+			go run()
+		}},
+	)
 	cancel()
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, 3, startedCount)

@@ -22,7 +22,13 @@ func TestHitsDoNotDependOnTheIndexVersion(t *testing.T) {
 		runs[index] = buildRun(t, allCodecs[index], codebook, rows, 1)
 	}
 	for _, share := range []float64{1, 0.3, 0.05} {
-		first, second := filterSources(runs[0], matchRandomShare(share)), filterSources(runs[1], matchRandomShare(share))
+		first, second := filterSources(
+			runs[0],
+			matchRandomShare(share),
+		), filterSources(
+			runs[1],
+			matchRandomShare(share),
+		)
 		differenceCount := 0
 		for _, vector := range getQueries(data, 2000) {
 			query := ivf.Query{Vector: vector, Metric: metricL2, K: 10}

@@ -61,7 +61,10 @@ func (x *Index) Insert(keys *column.Column, row int, hash Hash) int {
 	slot, tag := x.locateSlot(hash)
 	replaced := -1
 	for entry := x.slots[slot]; entry != 0; entry = x.slots[slot] {
-		if other := int(entry&x.rowMask) - 1; entry&^x.rowMask == tag && bytes.Equal(keys.Bytes(other), keys.Bytes(row)) {
+		if other := int(
+			entry&x.rowMask,
+		) - 1; entry&^x.rowMask == tag &&
+			bytes.Equal(keys.Bytes(other), keys.Bytes(row)) {
 			replaced = other
 			break
 		}

@@ -31,7 +31,14 @@ func TestVersionedIndexFindsTheHighestRowOfEachPrefix(t *testing.T) {
 		lastRows[texts[row]] = row + 1
 		for number := range 130 {
 			key := fmt.Sprint(number)
-			require.Equal(t, lastRows[key]-1, index.Find(&prefix, []byte(key), hashKey(key)), "key %s in %d rows", key, row+1)
+			require.Equal(
+				t,
+				lastRows[key]-1,
+				index.Find(&prefix, []byte(key), hashKey(key)),
+				"key %s in %d rows",
+				key,
+				row+1,
+			)
 		}
 	}
 }

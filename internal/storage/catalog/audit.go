@@ -27,9 +27,15 @@ func auditShards(records CollectionRecords, trimPoints map[uint32]uint64) (damag
 		flushSequence, trimPoint := max(manifest.GetContents().GetFlushSequence(), 1), trimPoints[shard.GetLog()]
 		if flushSequence < trimPoint {
 			damages = append(damages, Damage{
-				Kind: DamageFlushSequence, Key: FormatManifestKey(records.ID, shard.GetId()), ShardID: shard.GetId(),
-				Problem: fmt.Sprintf("the manifest is outdated: its flush sequence %d is below the trim point %d of log %d",
-					flushSequence, trimPoint, shard.GetLog()),
+				Kind:    DamageFlushSequence,
+				Key:     FormatManifestKey(records.ID, shard.GetId()),
+				ShardID: shard.GetId(),
+				Problem: fmt.Sprintf(
+					"the manifest is outdated: its flush sequence %d is below the trim point %d of log %d",
+					flushSequence,
+					trimPoint,
+					shard.GetLog(),
+				),
 			})
 		}
 		for _, reference := range ListContentsReferences(manifest.GetContents(), UseQuery) {
@@ -59,8 +65,14 @@ func auditSnapshots(records CollectionRecords) (damages []Damage) {
 		}
 		shardID := snapshot.GetCollection().GetShards()[index].GetId()
 		damages = append(damages, Damage{
-			Kind: DamageSnapshotReference, Key: FormatManifestKey(records.ID, shardID), ShardID: shardID, SnapshotName: name,
-			Problem: fmt.Sprintf("the manifest or the directory is outdated: the manifest lacks snapshot %q", name),
+			Kind:         DamageSnapshotReference,
+			Key:          FormatManifestKey(records.ID, shardID),
+			ShardID:      shardID,
+			SnapshotName: name,
+			Problem: fmt.Sprintf(
+				"the manifest or the directory is outdated: the manifest lacks snapshot %q",
+				name,
+			),
 		})
 	}
 	return damages

@@ -67,7 +67,10 @@ func (c *Catalog) ReadCluster(ctx context.Context) (*seguepb.ClusterRecord, erro
 }
 
 // UpdateCluster changes the cluster record and returns the result.
-func (c *Catalog) UpdateCluster(ctx context.Context, mutate func(*seguepb.ClusterRecord) error) (*seguepb.ClusterRecord, error) {
+func (c *Catalog) UpdateCluster(
+	ctx context.Context,
+	mutate func(*seguepb.ClusterRecord) error,
+) (*seguepb.ClusterRecord, error) {
 	return update(ctx, c, clusterLocation, mutate)
 }
 

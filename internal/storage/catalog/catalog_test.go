@@ -143,7 +143,11 @@ func FuzzDecodeRecord(f *testing.F) {
 		fuzztest.LimitAllocation(t, len(payload))
 		sealed := format.Seal(format.Kind(kind), RecordVersion, append(format.NewObject(0), payload...))
 		for _, data := range [][]byte{payload, sealed} {
-			if _, err := DecodeRecord(format.Kind(kind), data); !errors.Is(err, format.ErrUnsupportedVersion) && err != nil {
+			if _, err := DecodeRecord(
+				format.Kind(kind),
+				data,
+			); !errors.Is(err, format.ErrUnsupportedVersion) &&
+				err != nil {
 				require.ErrorIs(t, err, format.ErrCorrupt)
 			}
 		}

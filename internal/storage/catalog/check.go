@@ -26,7 +26,10 @@ func IsUnreadable(err error) bool {
 // that knows no shadows may have continued from a lower revision.
 func isOlder(record, other Record) bool {
 	left, right := record.GetHeader(), other.GetHeader()
-	return cmp.Or(cmp.Compare(left.GetEpoch(), right.GetEpoch()), cmp.Compare(left.GetRevision(), right.GetRevision())) < 0
+	return cmp.Or(
+		cmp.Compare(left.GetEpoch(), right.GetEpoch()),
+		cmp.Compare(left.GetRevision(), right.GetRevision()),
+	) < 0
 }
 
 // findDamage compares the results of load with known, a version that was stored before the load began, or

@@ -14,7 +14,12 @@ type ListedChunk struct {
 
 // ListChunks returns a log's first limit chunks at or above from, or all of them if limit is 0. It skips the objects
 // whose key is not that of a chunk.
-func (c *Catalog) ListChunks(ctx context.Context, log uint32, from uint64, limit int) (chunks []ListedChunk, err error) {
+func (c *Catalog) ListChunks(
+	ctx context.Context,
+	log uint32,
+	from uint64,
+	limit int,
+) (chunks []ListedChunk, err error) {
 	for startAfter := FormatChunkKey(log, from-1); ; {
 		objects, err := objstore.List(ctx, c.store, FormatLogPrefix(log), startAfter, limit)
 		if err != nil {

@@ -138,7 +138,8 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 		}
 	}
 	// The restoration of a manifest that has passed the audit loses nothing, so it counts as no divergence.
-	if damage != nil && stored.record.GetHeader() != nil && (at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
+	if damage != nil && stored.record.GetHeader() != nil &&
+		(at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
 		damage = m.checkEarlierEpoch(entry, stored.record, damage)
 	}
 	if damage != nil {

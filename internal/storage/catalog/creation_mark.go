@@ -71,7 +71,10 @@ func (m *Mirror) IsCreationInterrupted(directory *seguepb.Directory, collectionI
 		contents[shard.GetId()] = manifest.GetContents()
 	}
 	return directory.GetCollections()[FormatReservedName(collectionID, "")] == collectionID && !HasUndropMark(record) &&
-		bytes.Equal(record.GetAttributes()[creationMarkAttribute], computeCreationMark(collectionID, m.Epoch()-1, contents))
+		bytes.Equal(
+			record.GetAttributes()[creationMarkAttribute],
+			computeCreationMark(collectionID, m.Epoch()-1, contents),
+		)
 }
 
 // PurgeInterruptedCreation hands a collection to garbage collection if IsCreationInterrupted. The caller has flushed it.

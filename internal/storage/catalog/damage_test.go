@@ -243,7 +243,11 @@ func TestShadowCostsOnePutForEachSwapAndIsWrittenAgainIfItIsLost(t *testing.T) {
 			require.Equal(t, readObject(t, store, key), readObject(t, store, ShadowsPrefix+key))
 		}
 		commit(2)
-		require.Equal(t, []objstore.Request{{Method: "PUT", Key: key}, {Method: "PUT", Key: ShadowsPrefix + key}}, requests)
+		require.Equal(
+			t,
+			[]objstore.Request{{Method: "PUT", Key: key}, {Method: "PUT", Key: ShadowsPrefix + key}},
+			requests,
+		)
 		replaceObject(t, store, ShadowsPrefix+key, []byte("corrupt"))
 		commit(3)
 	})

@@ -39,7 +39,11 @@ func setFormerTargets(
 			collectionIDs = slices.Insert(collectionIDs, 0, previous.GetId())
 		}
 		for _, collectionID := range collectionIDs {
-			if text := strconv.FormatUint(collectionID, 10); collectionID != record.GetId() && !slices.Contains(texts, text) {
+			if text := strconv.FormatUint(
+				collectionID,
+				10,
+			); collectionID != record.GetId() &&
+				!slices.Contains(texts, text) {
 				texts = append(texts, text)
 			}
 		}

@@ -105,7 +105,13 @@ func ParseDataKey(key string) (epoch uint64, attemptID string, err error) {
 
 // NewFileReference describes the object data stored under key.
 func NewFileReference(key string, kind format.Kind, version format.Version, data []byte) *seguepb.FileReference {
-	return &seguepb.FileReference{Key: key, Kind: uint32(kind), Version: version, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data)}
+	return &seguepb.FileReference{
+		Key:       key,
+		Kind:      uint32(kind),
+		Version:   version,
+		SizeBytes: uint64(len(data)),
+		Checksum:  format.Checksum(data),
+	}
 }
 
 // ListSegmentFiles returns a segment's data and index files.

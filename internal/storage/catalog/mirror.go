@@ -183,17 +183,29 @@ func updateMirrored[R Record](ctx context.Context, m *Mirror, at location, mutat
 }
 
 // UpdateDirectory changes the directory. Its maps may be nil.
-func (m *Mirror) UpdateDirectory(ctx context.Context, mutate func(*seguepb.Directory) error) (*seguepb.Directory, error) {
+func (m *Mirror) UpdateDirectory(
+	ctx context.Context,
+	mutate func(*seguepb.Directory) error,
+) (*seguepb.Directory, error) {
 	return updateMirrored(ctx, m, directoryLocation, mutate)
 }
 
 // UpdateCollection changes or creates a collection's record.
-func (m *Mirror) UpdateCollection(ctx context.Context, collectionID uint64, mutate func(*seguepb.CollectionRecord) error) (*seguepb.CollectionRecord, error) {
+func (m *Mirror) UpdateCollection(
+	ctx context.Context,
+	collectionID uint64,
+	mutate func(*seguepb.CollectionRecord) error,
+) (*seguepb.CollectionRecord, error) {
 	return updateMirrored(ctx, m, locateCollection(collectionID), mutate)
 }
 
 // UpdateManifest changes or creates a shard's manifest. mutate sees the revision that the swap replaces.
-func (m *Mirror) UpdateManifest(ctx context.Context, collectionID uint64, shardID uint32, mutate func(*seguepb.Manifest) error) (*seguepb.Manifest, error) {
+func (m *Mirror) UpdateManifest(
+	ctx context.Context,
+	collectionID uint64,
+	shardID uint32,
+	mutate func(*seguepb.Manifest) error,
+) (*seguepb.Manifest, error) {
 	return updateMirrored(ctx, m, locateManifest(collectionID, shardID), mutate)
 }
 
@@ -216,7 +228,10 @@ func (m *Mirror) acquireEntry(ctx context.Context, at location) (entry *mirrorEn
 		m.entries[at.collectionID] = map[location]*mirrorEntry{}
 	}
 	if m.entries[at.collectionID][at] == nil {
-		m.entries[at.collectionID][at] = &mirrorEntry{writeSlot: make(chan struct{}, 1), shadowSlot: semaphore.NewWeighted(1)}
+		m.entries[at.collectionID][at] = &mirrorEntry{
+			writeSlot:  make(chan struct{}, 1),
+			shadowSlot: semaphore.NewWeighted(1),
+		}
 	}
 	entry = m.entries[at.collectionID][at]
 	m.mutex.Unlock()

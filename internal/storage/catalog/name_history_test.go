@@ -29,7 +29,9 @@ func TestNameReleasePassesOnTheKeysOfEarlierCollections(t *testing.T) {
 	var predecessors []*seguepb.CollectionRecord
 	var record *seguepb.CollectionRecord
 	for _, keyName := range []string{"id", "sku", "code"} {
-		record = &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: []*seguepb.Field{{Name: keyName, PrimaryKey: true}}}}
+		record = &seguepb.CollectionRecord{
+			Schema: &seguepb.Schema{Fields: []*seguepb.Field{{Name: keyName, PrimaryKey: true}}},
+		}
 		_ = AddPredecessors(record, "items", predecessors)
 		predecessors = []*seguepb.CollectionRecord{newNameRelease("items", record).GetCollection()}
 	}

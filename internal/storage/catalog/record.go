@@ -117,7 +117,13 @@ func (c *Catalog) loadOrEmpty(ctx context.Context, at location) (storedRecord, e
 // swap applies mutate to a copy of current and stores it, reloading and repeating after a conflict.
 // A nonzero epoch is stored in the header and fences earlier epochs. It returns the latest state that
 // it knows, also with an error. It returns a *Damage if a conflict shows that current is lost.
-func (c *Catalog) swap(ctx context.Context, at location, current storedRecord, epoch uint64, mutate func(Record) error) (storedRecord, error) {
+func (c *Catalog) swap(
+	ctx context.Context,
+	at location,
+	current storedRecord,
+	epoch uint64,
+	mutate func(Record) error,
+) (storedRecord, error) {
 	for {
 		header := current.record.GetHeader()
 		if epoch != 0 && header.GetEpoch() > epoch {

@@ -30,7 +30,12 @@ func (s *bufferCountingStore) GetRange(ctx context.Context, key string, offset i
 func TestBuffersOfSmallFilesStayWithinTheDownloadLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fileCount = 16
-		store, data := &bufferCountingStore{slowStore: slowStore{objstore.NewMemory()}}, make([]byte, partBytes/fileCount)
+		store, data := &bufferCountingStore{
+			slowStore: slowStore{objstore.NewMemory()},
+		}, make(
+			[]byte,
+			partBytes/fileCount,
+		)
 		cache, err := New(t.TempDir(), store, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		cache.LimitDownloads(1)

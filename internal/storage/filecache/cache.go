@@ -94,8 +94,12 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 	opened := c.entries[path]
 	if opened == nil {
 		opened = &entry{
-			cache: c, key: reference.GetKey(), path: path, sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes)),
-			loadSlot: make(chan struct{}, 1), derived: map[uint32][]byte{},
+			cache:     c,
+			key:       reference.GetKey(),
+			path:      path,
+			sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes)),
+			loadSlot:  make(chan struct{}, 1),
+			derived:   map[uint32][]byte{},
 		}
 		opened.intact, opened.endIntact = context.WithCancelCause(context.Background())
 		c.entries[path] = opened

@@ -57,7 +57,12 @@ func (c *Cache) storeUnnamedFile(sizeBytes int, generate func(emit func([]byte))
 }
 
 // writeGenerated writes in parts of partBytes, and adds them to blocks.
-func (c *Cache) writeGenerated(file *os.File, sizeBytes int, blocks *blockChecksums, generate func(emit func([]byte))) error {
+func (c *Cache) writeGenerated(
+	file *os.File,
+	sizeBytes int,
+	blocks *blockChecksums,
+	generate func(emit func([]byte)),
+) error {
 	buffer, err := c.buffers.takeBuffer(sizeBytes)
 	if err != nil {
 		return err

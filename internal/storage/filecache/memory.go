@@ -12,7 +12,8 @@ import (
 // shouldEvictAfterCheck reports whether the file's pages should leave the page cache once they are
 // verified. They would otherwise displace the indexes, which every search reads.
 func (c *Cache) shouldEvictAfterCheck(reference *seguepb.FileReference) bool {
-	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment && format.HasRerankRows(reference.GetVersion())
+	isRarelyRead := format.Kind(reference.GetKind()) == format.KindSegment &&
+		format.HasRerankRows(reference.GetVersion())
 	return isRarelyRead && c.hasMoreFilesThanMemory()
 }
 

@@ -15,7 +15,12 @@ import (
 
 func isMostlyResident(t *testing.T, data []byte) bool {
 	states := make([]byte, (len(data)+os.Getpagesize()-1)/os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(unsafe.Pointer(&states[0])))
+	_, _, errno := unix.Syscall(
+		unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&data[0])),
+		uintptr(len(data)),
+		uintptr(unsafe.Pointer(&states[0])),
+	)
 	require.Zero(t, errno)
 	return len(slices.DeleteFunc(slices.Clone(states), func(state byte) bool { return state&1 == 0 })) > len(states)/2
 }

@@ -13,14 +13,28 @@ import (
 // multiple of the huge page size, which the kernel does not ensure on every file system.
 func mapPages(file *os.File, size int) ([]byte, error) {
 	length := (size + os.Getpagesize() - 1) &^ (os.Getpagesize() - 1)
-	reserved, err := unix.MmapPtr(-1, 0, nil, uintptr(length+paging.HugePageBytes), unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	reserved, err := unix.MmapPtr(
+		-1,
+		0,
+		nil,
+		uintptr(length+paging.HugePageBytes),
+		unix.PROT_NONE,
+		unix.MAP_ANON|unix.MAP_PRIVATE,
+	)
 	if err != nil {
 		return nil, err
 	}
 	region := unsafe.Slice((*byte)(reserved), length+paging.HugePageBytes)
 	start := int(-uintptr(reserved) % paging.HugePageBytes)
 	descriptor, protection, flags := getMappingArguments(file)
-	if _, err := unix.MmapPtr(descriptor, 0, unsafe.Pointer(&region[start]), uintptr(length), protection, flags|unix.MAP_FIXED); err != nil {
+	if _, err := unix.MmapPtr(
+		descriptor,
+		0,
+		unsafe.Pointer(&region[start]),
+		uintptr(length),
+		protection,
+		flags|unix.MAP_FIXED,
+	); err != nil {
 		unmapPages(region)
 		return nil, err
 	}

@@ -68,7 +68,8 @@ func (s *Residency) addRange(added *Range) *Range {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, known := range added.mapped.ranges {
-		if known.firstChunk == added.firstChunk && known.endChunk == added.endChunk && known.priority == added.priority {
+		if known.firstChunk == added.firstChunk && known.endChunk == added.endChunk &&
+			known.priority == added.priority {
 			return known
 		}
 	}

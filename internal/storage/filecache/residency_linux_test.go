@@ -117,7 +117,13 @@ func TestEvictedPagesAndDerivedBytesBecomeResident(t *testing.T) {
 func TestUsedRangesAreResidentByRankWithinTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := openResidentFile(t)
-		results, reranked := f.useRange(ResultPriority, f.getChunks(2, 4)), f.useRange(RerankPriority, f.getChunks(0, 2))
+		results, reranked := f.useRange(
+			ResultPriority,
+			f.getChunks(2, 4),
+		), f.useRange(
+			RerankPriority,
+			f.getChunks(0, 2),
+		)
 		// The index shares its chunk.
 		index := f.useRange(IndexPriority, f.getChunks(1, 2))
 		unused := FindRanges([]*File{f.File}, IndexPriority, f.Data[4*chunkBytes:])[0]

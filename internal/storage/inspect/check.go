@@ -142,8 +142,13 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 	generation := cluster.GetGate().GetGeneration()
 	for _, kind := range slices.Sorted(maps.Keys(c.maxVersions)) {
 		if format.Generations[generation] != nil && c.maxVersions[kind] > format.GetVersion(generation, kind) {
-			c.addProblem(catalog.ClusterKey, "the record is outdated: it admits generation %d, but a stored %s has version %d",
-				generation, kind, c.maxVersions[kind])
+			c.addProblem(
+				catalog.ClusterKey,
+				"the record is outdated: it admits generation %d, but a stored %s has version %d",
+				generation,
+				kind,
+				c.maxVersions[kind],
+			)
 			break
 		}
 	}
@@ -302,7 +307,12 @@ func (c *checker) checkSnapshotEntries(records catalog.CollectionRecords) {
 		for snapshotID := range manifest.GetSnapshots() {
 			if !knownIDs[snapshotID] {
 				knownIDs[snapshotID] = true
-				c.addWarning(catalog.DirectoryKey, "it lacks snapshot %s, whose files collection %d keeps", snapshotID, records.ID)
+				c.addWarning(
+					catalog.DirectoryKey,
+					"it lacks snapshot %s, whose files collection %d keeps",
+					snapshotID,
+					records.ID,
+				)
 			}
 		}
 	}

@@ -125,7 +125,11 @@ func describeTombstones(codecs codec.Set, version format.Version, data []byte) (
 			firstSequence = position.Sequence()
 		}
 	}
-	return map[string]any{"tombstone_count": len(set.Positions), "first_sequence": firstSequence, "last_sequence": lastSequence}, nil
+	return map[string]any{
+		"tombstone_count": len(set.Positions),
+		"first_sequence":  firstSequence,
+		"last_sequence":   lastSequence,
+	}, nil
 }
 
 func describeChunk(data []byte) (any, error) {
@@ -136,8 +140,12 @@ func describeChunk(data []byte) (any, error) {
 	described := []map[string]any{}
 	for _, record := range records {
 		described = append(described, map[string]any{
-			"collection_id": record.GetCollectionId(), "range": []uint64{record.GetRange().GetStart(), record.GetRange().GetEnd()},
-			"position": record.GetPosition(), "row_count": record.GetRowCount(), "version": record.GetVersion(), "size_bytes": len(record.GetData()),
+			"collection_id": record.GetCollectionId(),
+			"range":         []uint64{record.GetRange().GetStart(), record.GetRange().GetEnd()},
+			"position":      record.GetPosition(),
+			"row_count":     record.GetRowCount(),
+			"version":       record.GetVersion(),
+			"size_bytes":    len(record.GetData()),
 		})
 	}
 	return map[string]any{
@@ -158,9 +166,18 @@ func describeParquet(data []byte) (content any, err error) {
 	}()
 	// The file ends with the footer, its length and the magic. The library allocates that length unchecked.
 	if len(data) < 12 || int64(binary.LittleEndian.Uint32(data[len(data)-8:])) > int64(len(data)-12) {
-		return nil, format.NewCorruptError(format.KindSegment, "a Parquet file of %d bytes is too short for its footer", len(data))
+		return nil, format.NewCorruptError(
+			format.KindSegment,
+			"a Parquet file of %d bytes is too short for its footer",
+			len(data),
+		)
 	}
-	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	file, err := parquet.OpenFile(
+		bytes.NewReader(data),
+		int64(len(data)),
+		parquet.SkipPageIndex(true),
+		parquet.SkipBloomFilters(true),
+	)
 	if err != nil {
 		return nil, format.NewCorruptError(format.KindSegment, "invalid Parquet footer: %v", err)
 	}
@@ -182,7 +199,11 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
-	if name, isBucketName := strings.CutPrefix(key, catalog.BucketNamesPrefix); isBucketName && key != catalog.LogOwnersKey {
+	if name, isBucketName := strings.CutPrefix(
+		key,
+		catalog.BucketNamesPrefix,
+	); isBucketName &&
+		key != catalog.LogOwnersKey {
 		return describeBucketName(name, data)
 	}
 	description, err := DescribeObject(codecs, data)
@@ -203,7 +224,12 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 		return description, nil
 	}
 	if format.Checksum(data) != file.GetChecksum() {
-		return nil, format.NewCorruptError(format.Kind(file.GetKind()), "the checksum is %s, expected %08x", description.Checksum, file.GetChecksum())
+		return nil, format.NewCorruptError(
+			format.Kind(file.GetKind()),
+			"the checksum is %s, expected %08x",
+			description.Checksum,
+			file.GetChecksum(),
+		)
 	}
 	description.Version = file.GetVersion()
 	if description.Segment, err = encodeMessage(entry); err != nil {
@@ -215,7 +241,14 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	return description, verifySegment(ctx, codecs, store, records.Collection, entry, file.GetVersion())
 }
 
-func verifySegment(ctx context.Context, codecs codec.Set, store objstore.Store, collection *seguepb.CollectionRecord, entry *seguepb.Segment, version format.Version) error {
+func verifySegment(
+	ctx context.Context,
+	codecs codec.Set,
+	store objstore.Store,
+	collection *seguepb.CollectionRecord,
+	entry *seguepb.Segment,
+	version format.Version,
+) error {
 	segmentCodec, err := codecs.Segments.Find(version)
 	if err != nil {
 		return err
@@ -231,7 +264,12 @@ func verifySegment(ctx context.Context, codecs codec.Set, store objstore.Store, 
 		return err
 	}
 	if uint64(reader.RowCount()) != entry.GetRowCount() {
-		return format.NewCorruptError(format.KindSegment, "the row count is %d, expected %d", reader.RowCount(), entry.GetRowCount())
+		return format.NewCorruptError(
+			format.KindSegment,
+			"the row count is %d, expected %d",
+			reader.RowCount(),
+			entry.GetRowCount(),
+		)
 	}
 	return reader.Verify()
 }

@@ -29,8 +29,12 @@ import (
 )
 
 var testCodecs = codec.Set{
-	Segments: format.Codecs[segment.Codec]{segmentv1.Codec{}}, Records: format.Codecs[record.Codec]{recordv1.Codec{}},
-	Indexes: format.Codecs[index.Codec]{indexv1.Codec{}}, Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
+	Segments: format.Codecs[segment.Codec]{segmentv1.Codec{}},
+	Records:  format.Codecs[record.Codec]{recordv1.Codec{}},
+	Indexes: format.Codecs[index.Codec]{
+		indexv1.Codec{},
+	},
+	Tombstones: format.Codecs[tombstone.Codec]{tombstonev1.Codec{}},
 }
 
 var (
@@ -47,7 +51,8 @@ func replaceObject(t testing.TB, store objstore.Store, key string, data []byte) 
 // newTestBucket holds one collection with a live, a snapshot and a retired file, and a log of three chunks.
 func newTestBucket(t *testing.T) (*objstore.Memory, *catalog.Mirror) {
 	ctx, store := t.Context(), objstore.NewMemory()
-	_, err := catalog.New(store).UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error { cluster.LogCount = 1; return nil })
+	_, err := catalog.New(store).
+		UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error { cluster.LogCount = 1; return nil })
 	require.NoError(t, err)
 	_, err = catalog.New(store).AcquireEpoch(ctx)
 	require.NoError(t, err)
@@ -56,11 +61,17 @@ func newTestBucket(t *testing.T) (*objstore.Memory, *catalog.Mirror) {
 	newContents := func(key string, sizeBytes int) *seguepb.ShardContents {
 		data := bytes.Repeat([]byte{7}, sizeBytes)
 		replaceObject(t, store, key, data)
-		return &seguepb.ShardContents{Segments: []*seguepb.Segment{{Files: []*seguepb.FileReference{catalog.NewFileReference(key, format.KindSegment, 1, data)}}}}
+		return &seguepb.ShardContents{
+			Segments: []*seguepb.Segment{
+				{Files: []*seguepb.FileReference{catalog.NewFileReference(key, format.KindSegment, 1, data)}},
+			},
+		}
 	}
 	_, err = mirror.UpdateManifest(ctx, 1, 0, func(manifest *seguepb.Manifest) error {
 		manifest.Contents = newContents(liveKey, 100)
-		manifest.Snapshots = map[string]*seguepb.ShardContents{"snapshot": newContents(snapshotKey, 2*catalog.VerifyBufferBytes)}
+		manifest.Snapshots = map[string]*seguepb.ShardContents{
+			"snapshot": newContents(snapshotKey, 2*catalog.VerifyBufferBytes),
+		}
 		manifest.RetiredFiles = []*seguepb.RetiredFile{{Key: retiredKey}}
 		return nil
 	})
@@ -77,7 +88,12 @@ func newTestBucket(t *testing.T) (*objstore.Memory, *catalog.Mirror) {
 	})
 	require.NoError(t, err)
 	for _, sequence := range []uint64{1, 2, 3} {
-		replaceObject(t, store, catalog.FormatChunkKey(0, sequence), chunk.EncodeFence(chunk.Identity{Sequence: sequence}))
+		replaceObject(
+			t,
+			store,
+			catalog.FormatChunkKey(0, sequence),
+			chunk.EncodeFence(chunk.Identity{Sequence: sequence}),
+		)
 	}
 	return store, mirror
 }
@@ -244,7 +260,12 @@ func TestCheckBucketAcceptsAFileThatIsCollectedDuringTheCheck(t *testing.T) {
 	reader := store.NewClient()
 	reader.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
 		if request.Key == liveKey {
-			if _, err := mirror.UpdateManifest(ctx, 1, 0, func(manifest *seguepb.Manifest) error { manifest.Contents = nil; return nil }); err != nil {
+			if _, err := mirror.UpdateManifest(
+				ctx,
+				1,
+				0,
+				func(manifest *seguepb.Manifest) error { manifest.Contents = nil; return nil },
+			); err != nil {
 				return err
 			}
 			if err := store.Delete(ctx, liveKey); err != nil {
@@ -260,7 +281,12 @@ func TestCheckBucketAcceptsAFileThatIsCollectedDuringTheCheck(t *testing.T) {
 }
 
 func encodeTestTombstones() []byte {
-	return tombstonev1.Codec{}.Encode(tombstone.Set{Keys: column.Column{Width: 8, Data: make([]byte, 8)}, Positions: []schema.Position{schema.MakePosition(5, 0)}})
+	return tombstonev1.Codec{}.Encode(
+		tombstone.Set{
+			Keys:      column.Column{Width: 8, Data: make([]byte, 8)},
+			Positions: []schema.Position{schema.MakePosition(5, 0)},
+		},
+	)
 }
 
 func TestDescribeKey(t *testing.T) {

@@ -61,7 +61,9 @@ func CheckConsistency(ctx context.Context, store Store) error {
 			return err
 		}
 		var group errgroup.Group
-		group.Go(func() error { return expectPreconditionFailure(ctx, "If-None-Match: * on an existing key", putIf("")) })
+		group.Go(
+			func() error { return expectPreconditionFailure(ctx, "If-None-Match: * on an existing key", putIf("")) },
+		)
 		group.Go(func() error {
 			return expectPreconditionFailure(ctx, "an outdated If-Match", putIf(first.etag))
 		})

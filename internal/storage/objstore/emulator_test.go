@@ -39,7 +39,8 @@ func TestDamagedUploadIsNeverStoredByAStoreThatIgnoresChecksumHeaders(t *testing
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			request.Header.Del("X-Amz-Checksum-Crc32c")
 			payloadHash := request.Header.Get("X-Amz-Content-Sha256")
-			err := v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "us-east-1", time.Now())
+			err := v4.NewSigner().
+				SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "us-east-1", time.Now())
 			assert.NoError(t, err)
 		}
 		forwarder.ServeHTTP(response, request)

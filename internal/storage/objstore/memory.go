@@ -53,7 +53,11 @@ func (m *Memory) SetInterceptor(interceptor Interceptor) {
 	m.interceptor = interceptor
 }
 
-func (m *Memory) run(ctx context.Context, request Request, operation func(objects map[string]memoryObject) error) error {
+func (m *Memory) run(
+	ctx context.Context,
+	request Request,
+	operation func(objects map[string]memoryObject) error,
+) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

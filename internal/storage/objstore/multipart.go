@@ -111,5 +111,8 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 func (s *S3) abortUpload(ctx context.Context, key string, uploadID *string) {
 	ctx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
-	_, _ = s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: s.bucket, Key: &key, UploadId: uploadID})
+	_, _ = s.client.AbortMultipartUpload(
+		ctx,
+		&s3.AbortMultipartUploadInput{Bucket: s.bucket, Key: &key, UploadId: uploadID},
+	)
 }

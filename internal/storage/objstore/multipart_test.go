@@ -63,7 +63,10 @@ func TestMultipartCreateAndASmallPutHaveOneWinner(t *testing.T) {
 func BenchmarkCreate(b *testing.B) {
 	config, conditions := emulatortest.StartStore(b), emulator.NewS3Conditions(0)
 	conditions.ConnectionMiBPerSecond = 90
-	require.NoError(b, emulator.CallControl(b.Context(), http.MethodPut, config.Endpoint+emulator.StoreControlPath, conditions, nil))
+	require.NoError(
+		b,
+		emulator.CallControl(b.Context(), http.MethodPut, config.Endpoint+emulator.StoreControlPath, conditions, nil),
+	)
 	store, err := objstore.NewS3(config)
 	require.NoError(b, err)
 	data := make([]byte, 64<<20)

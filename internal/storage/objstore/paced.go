@@ -32,7 +32,12 @@ type pacedBody struct {
 // newPacedBody returns a body and the context of its request.
 func newPacedBody(ctx context.Context, pacer Pacer, data []byte) (context.Context, io.Reader, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	body := &pacedBody{ctx: ctx, pacer: pacer, remaining: data, stallTimer: time.AfterFunc(stallTimeout, func() { cancel(context.DeadlineExceeded) })}
+	body := &pacedBody{
+		ctx:        ctx,
+		pacer:      pacer,
+		remaining:  data,
+		stallTimer: time.AfterFunc(stallTimeout, func() { cancel(context.DeadlineExceeded) }),
+	}
 	return ctx, body, func() {
 		body.stallTimer.Stop()
 		cancel(nil)

@@ -23,7 +23,8 @@ const (
 func Retry(ctx context.Context, attempt func(context.Context) error) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt(ctx)
-		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrRejected) {
+		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) ||
+			errors.Is(err, ErrRejected) {
 			return err
 		}
 		if !syncutil.Sleep(ctx, delay/2+rand.N(delay/2)) {

@@ -75,7 +75,10 @@ func NewS3(config S3Config) (*S3, error) {
 		return nil, errors.New("the bucket name is empty")
 	}
 	if config.Endpoint != "" && !strings.Contains(config.Endpoint, "://") {
-		return nil, fmt.Errorf("the object store endpoint is %q, expected a URL such as https://HOST:PORT", config.Endpoint)
+		return nil, fmt.Errorf(
+			"the object store endpoint is %q, expected a URL such as https://HOST:PORT",
+			config.Endpoint,
+		)
 	}
 	options := s3.Options{
 		Region:      config.Region,
@@ -217,7 +220,8 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 
 // Put implements Store. The service stores nothing unless the body matches its digests.
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
-	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes && s.canUseMultipart(ctx) {
+	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes &&
+		s.canUseMultipart(ctx) {
 		return s.createInParts(ctx, key, data)
 	}
 	sums := s.computeDigests(data)

@@ -108,8 +108,14 @@ func TestSlowPacerDoesNotReachTheIdleTimeoutOfS3(t *testing.T) {
 			if err != nil {
 				return
 			}
-			if body, err := io.ReadAll(request.Body); err == nil && assert.Equal(t, formatChecksum(data), formatChecksum(body)) {
-				fmt.Fprint(connection, "HTTP/1.1 200 OK\r\nETag: etag\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+			if body, err := io.ReadAll(
+				request.Body,
+			); err == nil &&
+				assert.Equal(t, formatChecksum(data), formatChecksum(body)) {
+				fmt.Fprint(
+					connection,
+					"HTTP/1.1 200 OK\r\nETag: etag\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
+				)
 			}
 		})
 		const grantDelay = 28 * time.Second
@@ -126,7 +132,12 @@ func TestSlowPacerDoesNotReachTheIdleTimeoutOfS3(t *testing.T) {
 func TestPacedPutEndsIfTheConnectionStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newPipedS3(t, func(net.Conn) { <-t.Context().Done() })
-		_, err := store.Put(t.Context(), "key", make([]byte, pacingBytes), PutOptions{Pacer: func(context.Context, int) error { return nil }})
+		_, err := store.Put(
+			t.Context(),
+			"key",
+			make([]byte, pacingBytes),
+			PutOptions{Pacer: func(context.Context, int) error { return nil }},
+		)
 		assert.Error(t, err)
 	})
 }

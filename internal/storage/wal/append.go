@@ -77,7 +77,14 @@ func (l *logClient) fetchStatus() (*appendStatus, error) {
 		return status, nil
 	}
 	route := l.route.Load()
-	response, err := callOwner(l.ctx, l, route, controlTimeout, seguepb.LogClient.GetAppendStatus, &seguepb.LogRequest{Log: l.bucket.log})
+	response, err := callOwner(
+		l.ctx,
+		l,
+		route,
+		controlTimeout,
+		seguepb.LogClient.GetAppendStatus,
+		&seguepb.LogRequest{Log: l.bucket.log},
+	)
 	return l.storeStatus(route, response), err
 }
 
@@ -141,7 +148,16 @@ func (l *logClient) sendAttempts(
 		route := l.route.Load()
 		var receiver peer.Peer
 		response, err := callOwner(
-			request.addAttemptHeaders(ctx), l, route, timeout, seguepb.LogClient.AppendIf, message, grpc.Peer(&receiver))
+			request.addAttemptHeaders(
+				ctx,
+			),
+			l,
+			route,
+			timeout,
+			seguepb.LogClient.AppendIf,
+			message,
+			grpc.Peer(&receiver),
+		)
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:

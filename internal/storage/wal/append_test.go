@@ -74,7 +74,9 @@ func TestHedgedPutCompletesBeforeAStraggler(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		var putCount atomic.Int64
-		unblock := owner.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" && putCount.Add(1) == 1 })
+		unblock := owner.blockRequests(
+			func(request objstore.Request) bool { return request.Method == "PUT" && putCount.Add(1) == 1 },
+		)
 		c.appendValues("x", "y")
 		unblock()
 		time.Sleep(time.Second)
@@ -230,7 +232,10 @@ func TestInvalidRecordsAreRefused(t *testing.T) {
 			_, err := c.client.Append(c.ctx, testLog, records)
 			require.ErrorIs(c, err, ErrInvalidRecords)
 		}
-		_, err := c.client.AppendIf(c.ctx, &Request{Log: testLog, CollectionID: testCollection, Records: makeRecords("x")})
+		_, err := c.client.AppendIf(
+			c.ctx,
+			&Request{Log: testLog, CollectionID: testCollection, Records: makeRecords("x")},
+		)
 		require.ErrorContains(c, err, "the request has no token")
 		request := makeRequest(1, 2, false)
 		request.RequestId = []byte{1}
@@ -255,7 +260,11 @@ func TestUnflushedBytesCauseBackpressureUntilAFlush(t *testing.T) {
 		assert.Len(c, c.readValues(), 3)
 		assert.True(c, owner.CollectReports()[0].Backpressure)
 
-		owner.SetAssignments(owner.makeAssignments(&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: last}))
+		owner.SetAssignments(
+			owner.makeAssignments(
+				&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: last},
+			),
+		)
 		time.Sleep(statusMaxAge)
 		require.NoError(c, c.client.CheckAppend(c.ctx, testLog))
 		c.appendValues(value)

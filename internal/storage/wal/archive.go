@@ -62,7 +62,14 @@ type RequestArchiver struct {
 // NewRequestArchiver returns the archiver of a log.
 func NewRequestArchiver(store objstore.Store, owner RequestIDSource, logger *slog.Logger, log uint32) *RequestArchiver {
 	return &RequestArchiver{
-		bucket: bucketLog{store, catalog.New(store), log}, owner: owner, logger: logger, listedTimes: map[uint64]time.Time{},
+		bucket: bucketLog{
+			store,
+			catalog.New(store),
+			log,
+		},
+		owner:       owner,
+		logger:      logger,
+		listedTimes: map[uint64]time.Time{},
 	}
 }
 

@@ -67,7 +67,13 @@ func (t *term) backfillTail() error {
 	defer t.mutex.Unlock()
 	if t.tail.start == end {
 		t.tail.prependChunks(chunks, t.config.Clock())
-		t.logger.Info("loaded the chunks of earlier owners", "chunk_count", len(chunks), "duration", time.Since(startTime))
+		t.logger.Info(
+			"loaded the chunks of earlier owners",
+			"chunk_count",
+			len(chunks),
+			"duration",
+			time.Since(startTime),
+		)
 	}
 	return nil
 }

@@ -23,7 +23,8 @@ const (
 func (c *Client) RequestBackpressure(log uint32) {
 	state := c.getLog(log)
 	now, dueTime := c.config.Clock(), state.feed.backpressureDueTime.Load()
-	if int64(now) < dueTime || !state.feed.backpressureDueTime.CompareAndSwap(dueTime, int64(now+backpressureInterval)) {
+	if int64(now) < dueTime ||
+		!state.feed.backpressureDueTime.CompareAndSwap(dueTime, int64(now+backpressureInterval)) {
 		return
 	}
 	go func() {

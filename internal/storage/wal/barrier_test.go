@@ -42,7 +42,9 @@ func (c *testCluster) changeDirectory(change func(*seguepb.Directory)) {
 }
 
 func (c *testCluster) setAlias(collectionID uint64) {
-	c.changeDirectory(func(directory *seguepb.Directory) { directory.Aliases = map[string]uint64{testAlias: collectionID} })
+	c.changeDirectory(
+		func(directory *seguepb.Directory) { directory.Aliases = map[string]uint64{testAlias: collectionID} },
+	)
 }
 
 // testNameCache counts the directories that it is given.
@@ -161,7 +163,11 @@ func TestOwnerReadsTheDirectoryAndTheGateAfterItsFenceAndInABarrier(t *testing.T
 func TestCollectionWithAReservedNameIsRefusedAndStaysUnflushed(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
-		owner.SetAssignments(owner.makeAssignments(&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: 1}))
+		owner.SetAssignments(
+			owner.makeAssignments(
+				&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: 1},
+			),
+		)
 		c.appendValues("x")
 		c.changeDirectory(func(directory *seguepb.Directory) {
 			directory.Collections = map[string]uint64{catalog.FormatReservedName(testCollection, "1"): testCollection}

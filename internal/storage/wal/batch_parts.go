@@ -84,7 +84,9 @@ func (l *logClient) readBatchParts(
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tailBatchBytes / batchPartBytes)
 	for offset := uint64(0); offset < byteCount; offset += batchPartBytes {
-		group.Go(func() error { return l.readPart(ctx, selector, batch, offset, min(byteCount-offset, batchPartBytes)) })
+		group.Go(
+			func() error { return l.readPart(ctx, selector, batch, offset, min(byteCount-offset, batchPartBytes)) },
+		)
 	}
 	if err = group.Wait(); err != nil {
 		release()

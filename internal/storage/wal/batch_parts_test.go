@@ -66,7 +66,9 @@ func TestLargeChunksComeFromTheOwnerInSmallResponses(t *testing.T) {
 			[]int{tailBatchBytes / 2}, []int{tailBatchBytes/2 + 1}, []int{5 * batchPartBytes}, []int{1},
 		)
 		c.client.bucketDown.Store(true)
-		owner.interceptBatches(func(batch *seguepb.LogBatch) { assert.LessOrEqual(c, proto.Size(batch), tailBatchBytes) })
+		owner.interceptBatches(
+			func(batch *seguepb.LogBatch) { assert.LessOrEqual(c, proto.Size(batch), tailBatchBytes) },
+		)
 		startTime := time.Now()
 		values, err := c.readRange(1, end)
 		require.NoError(c, err)

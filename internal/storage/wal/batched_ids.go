@@ -70,7 +70,11 @@ func findNoticeToken(response *seguepb.AppendResponse) *seguepb.AppendToken {
 func (c *Client) prepareEmptyAttempt(request *Request, status *appendStatus) *batchedAttempt {
 	message := request.encodeMessage()
 	request.prepareAttempt(message, status)
-	return &batchedAttempt{route: c.getLog(request.Log).route.Load(), message: message, result: make(chan attemptResult, 1)}
+	return &batchedAttempt{
+		route:   c.getLog(request.Log).route.Load(),
+		message: message,
+		result:  make(chan attemptResult, 1),
+	}
 }
 
 // sendEmptyAttempts returns the response to each request, or nil if it has none. It sets the address of key.

@@ -100,7 +100,15 @@ func (b bucketLog) createChunk(ctx context.Context, sequence uint64, data []byte
 	put := func(ctx context.Context) (created bool, err error) {
 		putContext, cancel := context.WithTimeout(ctx, putAttemptTimeout+getTransferDuration(len(data), timeoutRate))
 		defer cancel()
-		if _, err = b.store.Put(putContext, key, data, objstore.PutOptions{Parallel: true}); !errors.Is(err, objstore.ErrPreconditionFailed) {
+		if _, err = b.store.Put(
+			putContext,
+			key,
+			data,
+			objstore.PutOptions{Parallel: true},
+		); !errors.Is(
+			err,
+			objstore.ErrPreconditionFailed,
+		) {
 			return err == nil, err
 		}
 		ctx, cancelRead := context.WithTimeout(ctx, slowReadTimeout)

@@ -40,7 +40,11 @@ func (t *term) addToCheckpoint(index *chunk.Index) {
 	if len(requestIDs) != checkpointChunkCount {
 		return
 	}
-	checkpoint := &chunk.RequestArchive{Log: index.Log, FirstSequence: end - checkpointChunkCount, RequestIDs: requestIDs}
+	checkpoint := &chunk.RequestArchive{
+		Log:           index.Log,
+		FirstSequence: end - checkpointChunkCount,
+		RequestIDs:    requestIDs,
+	}
 	go func() {
 		key := formatCheckpointKey(index.Log, end)
 		err := objstore.Create(t.ctx, t.bucket.store, key, chunk.EncodeRequestArchive(checkpoint), nil)

@@ -168,7 +168,11 @@ type logClient struct {
 func (c *Client) getLog(log uint32) *logClient {
 	state, exists := c.logs.Load(log)
 	if !exists {
-		created := &logClient{Client: c, bucket: bucketLog{c.config.Store, c.config.Catalog, log}, readArrived: make(chan struct{}, 1)}
+		created := &logClient{
+			Client:      c,
+			bucket:      bucketLog{c.config.Store, c.config.Catalog, log},
+			readArrived: make(chan struct{}, 1),
+		}
 		created.route.Store(newRoute(c.ctx, ""))
 		created.readIndexSamples.Store(new([]readIndexSample))
 		created.statusRequests.execute = created.fetchStatus

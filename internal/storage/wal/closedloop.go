@@ -28,7 +28,8 @@ func (d *closedLoopDetector) addCompletion(now, interval time.Duration) {
 // arrivals reach about one quarter.
 func (d *closedLoopDetector) addArrival(now time.Duration) bool {
 	d.arrivalCount++
-	isDetected := now < d.windowEnd && d.completionCount >= minClosedLoopCount && 4*d.arrivalCount >= 3*d.completionCount
+	isDetected := now < d.windowEnd && d.completionCount >= minClosedLoopCount &&
+		4*d.arrivalCount >= 3*d.completionCount
 	if isDetected {
 		d.windowEnd = now
 	}

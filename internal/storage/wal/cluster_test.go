@@ -68,7 +68,14 @@ type testCluster struct {
 
 func runCluster(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, ctx: t.Context(), startedAt: time.Now(), store: objstore.NewMemory(), keys: map[string][]byte{}, owners: map[string]*testOwner{}}
+		c := &testCluster{
+			T:         t,
+			ctx:       t.Context(),
+			startedAt: time.Now(),
+			store:     objstore.NewMemory(),
+			keys:      map[string][]byte{},
+			owners:    map[string]*testOwner{},
+		}
 		// Timers of cancelled operations must fire before the bubble ends.
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c.catalog = catalog.New(c.store)
@@ -142,15 +149,26 @@ func (p *testProcess) connect(address string) (grpc.ClientConnInterface, error) 
 		return nil, errInjected
 	}
 	if p.connections[address] == nil {
-		connection, err := grpc.NewClient("passthrough:///"+address,
+		connection, err := grpc.NewClient(
+			"passthrough:///"+address,
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: 100 * time.Millisecond}, MinConnectTimeout: time.Second}),
+			grpc.WithConnectParams(
+				grpc.ConnectParams{
+					Backoff: backoff.Config{
+						BaseDelay:  100 * time.Millisecond,
+						Multiplier: 1,
+						MaxDelay:   100 * time.Millisecond,
+					},
+					MinConnectTimeout: time.Second,
+				},
+			),
 			grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 				p.cluster.mutex.Lock()
 				owner := p.cluster.owners[address]
 				p.cluster.mutex.Unlock()
 				return owner.listener.DialContext(ctx)
-			}))
+			}),
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +185,11 @@ type testClient struct {
 func (c *testCluster) addClient() *testClient {
 	p := c.addProcess()
 	client := &testClient{p, NewClient(ClientConfig{
-		Store: p.store, Catalog: catalog.New(p.store), Connect: p.connect, Clock: c.readClock, Logger: slog.New(slog.DiscardHandler),
+		Store:           p.store,
+		Catalog:         catalog.New(p.store),
+		Connect:         p.connect,
+		Clock:           c.readClock,
+		Logger:          slog.New(slog.DiscardHandler),
 		DialReadIndexes: c.dialReadIndexes,
 	})}
 	c.Cleanup(client.Close)
@@ -203,19 +225,29 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 		CheckGate: func(context.Context) error { o.gateCheckCount.Add(1); return nil },
 	})
 	require.NoError(c, err)
-	o.grpcServer = grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageBytes),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if logRequest, isLogRequest := request.(*seguepb.LogRequest); isLogRequest && o.lacksHandover.Load() {
-				logRequest.AcceptsHandover = false
-			}
-			return o.interceptCall(ctx, info.FullMethod, func() (any, error) { return handler(ctx, request) })
-		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			o.streamCount.Add(1)
-			defer o.streamCount.Add(-1)
-			_, err := o.interceptCall(stream.Context(), info.FullMethod, func() (any, error) { return nil, handler(service, stream) })
-			return err
-		}))
+	o.grpcServer = grpc.NewServer(
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.UnaryInterceptor(
+			func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+				if logRequest, isLogRequest := request.(*seguepb.LogRequest); isLogRequest && o.lacksHandover.Load() {
+					logRequest.AcceptsHandover = false
+				}
+				return o.interceptCall(ctx, info.FullMethod, func() (any, error) { return handler(ctx, request) })
+			},
+		),
+		grpc.StreamInterceptor(
+			func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+				o.streamCount.Add(1)
+				defer o.streamCount.Add(-1)
+				_, err := o.interceptCall(
+					stream.Context(),
+					info.FullMethod,
+					func() (any, error) { return nil, handler(service, stream) },
+				)
+				return err
+			},
+		),
+	)
 	seguepb.RegisterLogServer(o.grpcServer, o.Server)
 	go func() { _ = o.grpcServer.Serve(o.listener) }()
 	c.Cleanup(o.kill)
@@ -339,9 +371,15 @@ func makeRecords(data string) []Record {
 
 func makeRequest(id byte, seenSequence uint64, retry bool) *seguepb.AppendRequest {
 	requestID := chunk.RequestID{id}
-	return &seguepb.AppendRequest{Log: testLog, RequestId: requestID[:], SeenSequence: seenSequence, Retry: retry, Records: []*seguepb.LogRecord{
-		{CollectionId: testCollection, Range: fullRange, RowCount: 1, Version: 1, Data: []byte{'0' + id}},
-	}}
+	return &seguepb.AppendRequest{
+		Log:          testLog,
+		RequestId:    requestID[:],
+		SeenSequence: seenSequence,
+		Retry:        retry,
+		Records: []*seguepb.LogRecord{
+			{CollectionId: testCollection, Range: fullRange, RowCount: 1, Version: 1, Data: []byte{'0' + id}},
+		},
+	}
 }
 
 // appendValues appends each value in its own chunk, and returns the last sequence.
@@ -439,8 +477,15 @@ func (f *testConsumer) deliverBatch(batch Batch) error {
 		return fmt.Errorf("end %d follows end %d", batch.EndSequence, f.end)
 	}
 	for _, entry := range batch.Entries {
-		if entry.Position < f.position || entry.Position.Sequence() < f.end || entry.Position.Sequence() >= batch.EndSequence {
-			return fmt.Errorf("position %d follows position %d in batch [%d, %d)", entry.Position, f.position, f.end, batch.EndSequence)
+		if entry.Position < f.position || entry.Position.Sequence() < f.end ||
+			entry.Position.Sequence() >= batch.EndSequence {
+			return fmt.Errorf(
+				"position %d follows position %d in batch [%d, %d)",
+				entry.Position,
+				f.position,
+				f.end,
+				batch.EndSequence,
+			)
 		}
 		f.position = entry.Position + schema.Position(entry.RowCount)
 		f.values = append(f.values, string(entry.Data))

@@ -73,7 +73,12 @@ func (t *term) refuseQueuedLocked() {
 	t.queue = nil
 }
 
-func (t *term) finishAppendsLocked(appends []*pendingAppend, outcome seguepb.AppendOutcome, sequence uint64, err error) {
+func (t *term) finishAppendsLocked(
+	appends []*pendingAppend,
+	outcome seguepb.AppendOutcome,
+	sequence uint64,
+	err error,
+) {
 	for _, finished := range appends {
 		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
 		finished.records = nil
@@ -172,7 +177,10 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	}
 	requestIDs = append(requestIDs, t.takeNotices()...)
 	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
-	slices.SortFunc(records, func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) })
+	slices.SortFunc(
+		records,
+		func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) },
+	)
 	err := t.bucket.createChunk(t.ctx, sequence, object)
 	duration := t.config.Clock() - startedAt
 	if err == nil {
@@ -182,14 +190,29 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		t.config.ObserveCommit(t.bucket.log, len(object), duration)
 	}
 	if duration >= stallTimeout {
-		t.logger.Warn("a PUT exceeded the backpressure threshold", "threshold", stallTimeout, "sequence", sequence, "size_bytes", len(object), "duration", duration)
+		t.logger.Warn(
+			"a PUT exceeded the backpressure threshold",
+			"threshold",
+			stallTimeout,
+			"sequence",
+			sequence,
+			"size_bytes",
+			len(object),
+			"duration",
+			duration,
+		)
 	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err != nil {
 		t.closed = true
-		t.finishAppendsLocked(appends, seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED, 0, fmt.Errorf("chunk %d may be logged: %w", sequence, err))
+		t.finishAppendsLocked(
+			appends,
+			seguepb.AppendOutcome_APPEND_OUTCOME_UNSPECIFIED,
+			0,
+			fmt.Errorf("chunk %d may be logged: %w", sequence, err),
+		)
 		return err
 	}
 	t.writing = false

@@ -60,7 +60,11 @@ func (b *batcher[T]) runExecutions() {
 
 // runHedged returns the first successful result of primary and secondary. It starts secondary after
 // delay, or when primary fails, and cancels the slower one.
-func runHedged[T any](ctx context.Context, delay time.Duration, primary, secondary func(context.Context) (T, error)) (value T, err error) {
+func runHedged[T any](
+	ctx context.Context,
+	delay time.Duration,
+	primary, secondary func(context.Context) (T, error),
+) (value T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {

@@ -146,7 +146,9 @@ func TestOwnerReadsALiveManifestAfterItsFence(t *testing.T) {
 					c.storeShard(testCollection, 1)
 					owner := c.addOwner("b", Limits{})
 					// The manifest changes while the fence is in transit.
-					unblock := owner.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
+					unblock := owner.blockRequests(
+						func(request objstore.Request) bool { return request.Method == "PUT" },
+					)
 					owner.SetAssignments(owner.makeAssignments(shards...))
 					time.Sleep(2 * time.Second)
 					c.storeShard(testCollection, 12)
@@ -194,7 +196,9 @@ func TestOwnerListsAboveItsFence(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
-		unblock := successor.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) })
+		unblock := successor.blockRequests(
+			func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) },
+		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
 		c.appendNumbers(5)
@@ -213,7 +217,9 @@ func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
-		unblock := successor.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) })
+		unblock := successor.blockRequests(
+			func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) },
+		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
 		c.appendNumbers(5)
@@ -295,7 +301,10 @@ func TestEndIsConfirmedByGetWhateverTheListingShows(t *testing.T) {
 	for _, count := range counts {
 		stores[count] = objstore.NewMemory()
 		for sequence := range count {
-			require.NoError(t, objstore.Create(t.Context(), stores[count], formatTestKey(sequence+1), []byte("chunk"), nil))
+			require.NoError(
+				t,
+				objstore.Create(t.Context(), stores[count], formatTestKey(sequence+1), []byte("chunk"), nil),
+			)
 		}
 	}
 	for _, storedCount := range counts {
@@ -361,7 +370,9 @@ func TestTrimKeepsAFenceThatIsListedAsTruncated(t *testing.T) {
 					expected = truncated
 				}
 				c.putChunk(1, expected)
-				trimmer := NewClient(ClientConfig{Store: frozenListing{c.store, listed}, Catalog: c.catalog, Clock: c.readClock})
+				trimmer := NewClient(
+					ClientConfig{Store: frozenListing{c.store, listed}, Catalog: c.catalog, Clock: c.readClock},
+				)
 				defer trimmer.Close()
 				require.NoError(c, trimmer.Trim(c.ctx, testLog, 2))
 				assert.Equal(c, expected, c.readObject(key))
@@ -448,7 +459,11 @@ func TestRepairSavesIntactSectionsAndRecognizesAFence(t *testing.T) {
 		damages := c.repairLog()
 		require.Len(c, damages, 4)
 		assert.Contains(c, damages[0].GetRemedy(), "it was a fence")
-		assert.Equal(c, "2 of its rows are saved; 3 written or deleted rows of collection 2 are lost", damages[1].GetRemedy())
+		assert.Equal(
+			c,
+			"2 of its rows are saved; 3 written or deleted rows of collection 2 are lost",
+			damages[1].GetRemedy(),
+		)
 		assert.Contains(c, damages[2].GetRemedy(), "are lost")
 		assert.Contains(c, damages[3].GetRemedy(), "are lost")
 		assert.Equal(c, []string{"2", "4", "saved", "8"}, c.readValues())

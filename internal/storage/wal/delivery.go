@@ -97,7 +97,11 @@ func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, 
 
 // listUndelivered yields the requests with the prefix of lookup that may lack a notice. It advances only if the last
 // one has its notice. A request after latestSequence is omitted, so that it ends despite steady equal writes.
-func (c *Client) listUndelivered(ctx context.Context, lookup Request, latestSequence uint64) iter.Seq2[*Request, error] {
+func (c *Client) listUndelivered(
+	ctx context.Context,
+	lookup Request,
+	latestSequence uint64,
+) iter.Seq2[*Request, error] {
 	return func(yield func(*Request, error) bool) {
 		for previousID := (chunk.RequestID{}); ; {
 			logged := lookup

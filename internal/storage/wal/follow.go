@@ -63,7 +63,10 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 			next = readEnd
 		}
 		if next < pushed.EndSequence {
-			pushed.Entries = slices.DeleteFunc(pushed.Entries, func(entry Entry) bool { return entry.Position.Sequence() < next })
+			pushed.Entries = slices.DeleteFunc(
+				pushed.Entries,
+				func(entry Entry) bool { return entry.Position.Sequence() < next },
+			)
 			if err := deliver(pushed.Batch); err != nil {
 				return err
 			}
@@ -218,7 +221,15 @@ func (f *feed) runStreams(ctx context.Context) {
 		if end, err := f.receiveBatches(streamCtx, route, consumers, from); end != 0 {
 			from, delay = end, minStreamInterval
 		} else if streamCtx.Err() == nil {
-			f.log.config.Logger.Debug("log stream failed", "log", f.log.bucket.log, "owner", route.address, "error", err)
+			f.log.config.Logger.Debug(
+				"log stream failed",
+				"log",
+				f.log.bucket.log,
+				"owner",
+				route.address,
+				"error",
+				err,
+			)
 			syncutil.SleepOrWake(streamCtx, delay, route.replaced)
 			if delay = min(2*delay, maxStreamDelay); syncutil.IsClosed(route.replaced) {
 				delay = minStreamInterval
@@ -230,7 +241,12 @@ func (f *feed) runStreams(ctx context.Context) {
 }
 
 // receiveBatches runs one stream, and returns the end of its last batch, or 0 if it had none.
-func (f *feed) receiveBatches(ctx context.Context, route *route, consumers []*subscriber, from uint64) (end uint64, err error) {
+func (f *feed) receiveBatches(
+	ctx context.Context,
+	route *route,
+	consumers []*subscriber,
+	from uint64,
+) (end uint64, err error) {
 	owner, err := f.log.connectOwner(route.address)
 	if err != nil {
 		return 0, err

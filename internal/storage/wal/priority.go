@@ -65,7 +65,10 @@ func SplitPriorityChunk[T interface{ getOrder() *AppendOrder }](s *PrioritySched
 			candidates = append(candidates, order)
 		}
 	}
-	slices.SortStableFunc(candidates, func(left, right *AppendOrder) int { return cmp.Compare(left.ByteCount, right.ByteCount) })
+	slices.SortStableFunc(
+		candidates,
+		func(left, right *AppendOrder) int { return cmp.Compare(left.ByteCount, right.ByteCount) },
+	)
 	byteCount := 0
 	for _, order := range candidates {
 		isBlocked := slices.ContainsFunc(order.predecessorNumbers, func(number uint64) bool { return isQueued[number] })

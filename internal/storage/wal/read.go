@@ -56,7 +56,11 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 }
 
 // readBatch returns a nonempty prefix of [from, end). Its records count against the memory limits until ctx ends.
-func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector, from, end uint64) (*seguepb.LogBatch, error) {
+func (l *logClient) readBatch(
+	ctx context.Context,
+	selector *seguepb.LogSelector,
+	from, end uint64,
+) (*seguepb.LogBatch, error) {
 	batchCtx := ctx
 	readOwner := func(ctx context.Context) (_ *seguepb.LogBatch, err error) {
 		release, err := l.reserveTailBatch(ctx, batchCtx, tailReadBytes)
@@ -86,7 +90,8 @@ func (l *logClient) readBatch(ctx context.Context, selector *seguepb.LogSelector
 		return batch, err
 	}
 	// Replicas that restart together would overload the bucket, on which the owner's lease depends.
-	if end-from > windowChunkCount && l.route.Load().address != "" && l.config.Clock() >= time.Duration(l.backlogRetryTime.Load()) {
+	if end-from > windowChunkCount && l.route.Load().address != "" &&
+		l.config.Clock() >= time.Duration(l.backlogRetryTime.Load()) {
 		if batch, err := l.retryOwnerRead(ctx, readOwner); err == nil {
 			return batch, nil
 		}
@@ -126,7 +131,10 @@ func (l *logClient) readTail(ctx context.Context, request *seguepb.ReadTailReque
 }
 
 // retryOwnerRead repeats read until it is conclusive, or the owner has not answered for backlogHedgeDelay.
-func (l *logClient) retryOwnerRead(ctx context.Context, read func(context.Context) (*seguepb.LogBatch, error)) (*seguepb.LogBatch, error) {
+func (l *logClient) retryOwnerRead(
+	ctx context.Context,
+	read func(context.Context) (*seguepb.LogBatch, error),
+) (*seguepb.LogBatch, error) {
 	for deadline := time.Now().Add(backlogHedgeDelay); ; {
 		readContext, cancel := context.WithDeadline(ctx, deadline)
 		batch, err := read(readContext)
@@ -162,7 +170,14 @@ func (l *logClient) readWindow(
 	case trimPoint > from:
 		return nil, &TrimmedError{Log: l.bucket.log, Sequence: from, TrimPoint: trimPoint}
 	case errors.Is(readErr, objstore.ErrNotFound):
-		return nil, format.NewCorruptError(format.KindChunk, "a chunk in [%d, %d) is absent, with trim point %d: %v", from, end, trimPoint, readErr)
+		return nil, format.NewCorruptError(
+			format.KindChunk,
+			"a chunk in [%d, %d) is absent, with trim point %d: %v",
+			from,
+			end,
+			trimPoint,
+			readErr,
+		)
 	}
 	return batch, readErr
 }
@@ -277,7 +292,10 @@ func isSelected(selector *seguepb.LogSelector, collectionID uint64, hashRange *s
 func selectEntries(records []*seguepb.LogRecord, selector *seguepb.LogSelector) (entries []Entry) {
 	for _, record := range records {
 		if isSelected(selector, record.CollectionId, record.Range) {
-			entries = append(entries, Entry{schema.Position(record.Position), int(record.RowCount), record.Version, record.Data})
+			entries = append(
+				entries,
+				Entry{schema.Position(record.Position), int(record.RowCount), record.Version, record.Data},
+			)
 		}
 	}
 	return entries

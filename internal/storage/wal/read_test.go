@@ -65,7 +65,11 @@ func TestFollowerCatchesUpFromTheBucketAndTheTail(t *testing.T) {
 
 func TestIndexLargerThanTheFirstReadIsDecoded(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: 1}, make([]chunk.RequestID, prefixSize), makeRequest(1, 0, false).Records)
+		data, _ := chunk.EncodeData(
+			chunk.Identity{Log: testLog, Sequence: 1},
+			make([]chunk.RequestID, prefixSize),
+			makeRequest(1, 0, false).Records,
+		)
 		c.putChunk(1, data)
 		values, err := c.readRange(1, 2)
 		require.NoError(c, err)
@@ -173,7 +177,11 @@ func TestAbsentChunkIsTheEndOnlyIfALaterTrimPointShowsItUntrimmed(t *testing.T) 
 
 func TestDamagedLogIsNeverSkipped(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: 1}, []chunk.RequestID{{}}, makeRequest(1, 0, false).Records)
+		data, _ := chunk.EncodeData(
+			chunk.Identity{Log: testLog, Sequence: 1},
+			[]chunk.RequestID{{}},
+			makeRequest(1, 0, false).Records,
+		)
 		c.putChunk(2, data)
 		data[len(data)-1] ^= 1
 		c.putChunk(1, data)
@@ -251,7 +259,12 @@ func TestReadsContinueForAMinuteDuringEachOutage(t *testing.T) {
 					end, err := c.client.ReadIndex(c.ctx, testLog)
 					require.NoError(c, err)
 					require.Equal(c, sequence+1, end)
-					require.LessOrEqual(c, time.Since(calledAt), test.maxDelay, "simulated wait for a timeout or the bucket")
+					require.LessOrEqual(
+						c,
+						time.Since(calledAt),
+						test.maxDelay,
+						"simulated wait for a timeout or the bucket",
+					)
 					time.Sleep(300 * time.Millisecond)
 					require.Equal(c, end, follower.getEnd())
 					require.True(c, c.client.IsFresh(testLog, end))
@@ -396,7 +409,11 @@ func TestSuccessorServesTheUnflushedChunksOfEarlierOwnersFromMemory(t *testing.T
 		end := c.appendValues(values...) + 1
 		first.kill()
 		second := c.startOwner("b", Limits{})
-		second.SetAssignments(second.makeAssignments(&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: 12}))
+		second.SetAssignments(
+			second.makeAssignments(
+				&seguepb.ShardLogState{CollectionId: testCollection, Range: fullRange, FlushSequence: 12},
+			),
+		)
 		time.Sleep(2 * flushedRetention)
 
 		readCount, consumer := c.countChunkReads(), &testConsumer{}
@@ -437,7 +454,11 @@ func TestIdleCollectionSkipsEvictedChunksWithoutTheBucket(t *testing.T) {
 		readCount := c.countChunkReads()
 		for collectionID, expectedValues := range [][]string{nil, {"1", "2", "3"}} {
 			consumer := &testConsumer{}
-			selector := Selector{Log: testLog, CollectionID: testCollection + 1 - uint64(collectionID), Range: fullRange}
+			selector := Selector{
+				Log:          testLog,
+				CollectionID: testCollection + 1 - uint64(collectionID),
+				Range:        fullRange,
+			}
 			require.NoError(c, c.client.ReadRange(c.ctx, selector, 1, end, consumer.deliverBatch))
 			values, readEnd := consumer.getState()
 			require.Equal(c, expectedValues, values)

@@ -162,7 +162,10 @@ func (l *logClient) readFromBucket(ctx context.Context, needsNames bool) (end ui
 
 func (l *logClient) recordSample(sample readIndexSample) {
 	previous := *l.readIndexSamples.Load()
-	if count := len(previous); count >= 2 && previous[count-1].requestedAt-previous[count-2].requestedAt < sampleInterval {
+	if count := len(
+		previous,
+	); count >= 2 &&
+		previous[count-1].requestedAt-previous[count-2].requestedAt < sampleInterval {
 		previous = previous[:count-1]
 	}
 	for len(previous) > 0 && sample.requestedAt-previous[0].requestedAt >= MaxStaleness {
@@ -188,7 +191,13 @@ func (l *logClient) pollReadIndex(ctx context.Context) {
 		}
 		_, err := l.readIndexRequests.getResult(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
-			l.config.Logger.Warn("neither the log owner nor the bucket returned a read index", "log", l.bucket.log, "error", err)
+			l.config.Logger.Warn(
+				"neither the log owner nor the bucket returned a read index",
+				"log",
+				l.bucket.log,
+				"error",
+				err,
+			)
 		}
 		failing, delay = err != nil, 0
 		if failing {

@@ -23,7 +23,11 @@ func makeNumberedID(number uint64) (id chunk.RequestID) {
 func (c *testCluster) putNumberedChunks(end uint64) {
 	for sequence := uint64(firstSequence); sequence < end; sequence++ {
 		identity := chunk.Identity{Log: testLog, Sequence: sequence}
-		data, _ := chunk.EncodeData(identity, []chunk.RequestID{makeNumberedID(sequence)}, makeRequest(0, 0, false).Records)
+		data, _ := chunk.EncodeData(
+			identity,
+			[]chunk.RequestID{makeNumberedID(sequence)},
+			makeRequest(0, 0, false).Records,
+		)
 		c.putChunk(sequence, data)
 	}
 }
@@ -68,7 +72,11 @@ func TestSuccessorRecognizesTheResendsOfTrimmedAndUntrimmedChunks(t *testing.T) 
 // unlistedArchiveStore omits the request archives from its listings.
 type unlistedArchiveStore struct{ objstore.Store }
 
-func (s unlistedArchiveStore) List(ctx context.Context, prefix, after string, limit int) ([]objstore.ObjectInfo, error) {
+func (s unlistedArchiveStore) List(
+	ctx context.Context,
+	prefix, after string,
+	limit int,
+) ([]objstore.ObjectInfo, error) {
 	if prefix == formatArchivePrefix(testLog) || prefix == formatArchiveCopyPrefix(testLog) {
 		return nil, nil
 	}
@@ -92,7 +100,9 @@ func TestRecoveryFindsAChunkThatIsTrimmedMeanwhile(t *testing.T) {
 		runCluster(t, func(c *testCluster) {
 			c.putNumberedChunks(recoveryChunkCount + 10)
 			owner := c.addOwner("a", Limits{})
-			unblock := owner.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "GET", sequence) })
+			unblock := owner.blockRequests(
+				func(request objstore.Request) bool { return isChunkRequest(request, "GET", sequence) },
+			)
 			c.assignLog(owner, owner)
 			owner.waitUntilActive()
 			c.archiveAndTrim(firstSequence, sequence+1)
@@ -150,7 +160,10 @@ func TestRequestTableEvictsOnlyIDsThatAreOlderThanTheResendWindow(t *testing.T) 
 	}
 	for sequence := uint64(1); sequence <= 2*windowSeconds; sequence++ {
 		now := time.Duration(sequence) * time.Second
-		index := &chunk.Index{Identity: chunk.Identity{Sequence: sequence}, RequestIDs: []chunk.RequestID{makeID(sequence)}}
+		index := &chunk.Index{
+			Identity:   chunk.Identity{Sequence: sequence},
+			RequestIDs: []chunk.RequestID{makeID(sequence)},
+		}
 		table.addChunk(index, now)
 		table.evictExpired(10, now)
 	}

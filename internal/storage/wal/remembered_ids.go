@@ -17,7 +17,13 @@ import (
 func (s *Server) GetRequestIDs(ctx context.Context, request *seguepb.LogRange) (*seguepb.GetRequestIDsResponse, error) {
 	log, from, end := request.GetLog(), request.GetFromSequence(), request.GetEndSequence()
 	if from >= end || end-from > maxArchiveChunkCount {
-		return nil, status.Errorf(codes.InvalidArgument, "[%d, %d) must have 1 to %d chunks", from, end, maxArchiveChunkCount)
+		return nil, status.Errorf(
+			codes.InvalidArgument,
+			"[%d, %d) must have 1 to %d chunks",
+			from,
+			end,
+			maxArchiveChunkCount,
+		)
 	}
 	term, err := s.waitForTerm(ctx, log, getEstablishedStage)
 	if err != nil {
@@ -49,7 +55,11 @@ func (s *Server) GetRequestIDs(ctx context.Context, request *seguepb.LogRange) (
 // AddRememberedIDs replaces each entry of archive for which the owner has request IDs in memory.
 func (c *Client) AddRememberedIDs(ctx context.Context, archive *chunk.RequestArchive) error {
 	state, from := c.getLog(archive.Log), archive.FirstSequence
-	request := &seguepb.LogRange{Log: archive.Log, FromSequence: from, EndSequence: from + uint64(len(archive.RequestIDs))}
+	request := &seguepb.LogRange{
+		Log:          archive.Log,
+		FromSequence: from,
+		EndSequence:  from + uint64(len(archive.RequestIDs)),
+	}
 	response, err := callOwner(ctx, state, state.route.Load(), controlTimeout, seguepb.LogClient.GetRequestIDs, request)
 	if err != nil {
 		return err
@@ -59,7 +69,11 @@ func (c *Client) AddRememberedIDs(ctx context.Context, archive *chunk.RequestArc
 		return err
 	}
 	if len(remembered.RequestIDs) != len(archive.RequestIDs) {
-		return fmt.Errorf("the owner returned %d chunks, expected %d", len(remembered.RequestIDs), len(archive.RequestIDs))
+		return fmt.Errorf(
+			"the owner returned %d chunks, expected %d",
+			len(remembered.RequestIDs),
+			len(archive.RequestIDs),
+		)
 	}
 	for offset, ids := range remembered.RequestIDs {
 		if len(ids) > 0 {

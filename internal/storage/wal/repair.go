@@ -123,7 +123,10 @@ func (t *term) previewRepair(ctx context.Context) ([]*seguepb.Damage, error) {
 	tailStart := t.tail.start
 	t.mutex.Unlock()
 	if index := slices.IndexFunc(faults, func(fault Fault) bool { return fault.Sequence >= tailStart }); index >= 0 {
-		time.AfterFunc(restorationDelay, func() { t.requestAudit(faults[index].Sequence, faults[len(faults)-1].Sequence+1) })
+		time.AfterFunc(
+			restorationDelay,
+			func() { t.requestAudit(faults[index].Sequence, faults[len(faults)-1].Sequence+1) },
+		)
 	}
 	replacements, err := t.planReplacements(ctx, faults)
 	return describeReplacements(t.bucket.log, replacements), err
@@ -260,7 +263,11 @@ func FindLostCollections(
 		if err != nil {
 			return nil, err
 		}
-		planned, err := bucket.planSalvage(ctx, Fault{Sequence: sequence}, cmp.Or(successor, &chunk.Index{Type: chunk.Fence}))
+		planned, err := bucket.planSalvage(
+			ctx,
+			Fault{Sequence: sequence},
+			cmp.Or(successor, &chunk.Index{Type: chunk.Fence}),
+		)
 		if err != nil || planned.lostCollectionIDs == nil {
 			return func(uint64) bool { return true }, err
 		}

@@ -115,7 +115,11 @@ func (t *term) reserveKeysLocked(
 }
 
 // reserveKeysUntilTimeoutLocked is reserveKeysLocked with a timer that ends the reservation.
-func (t *term) reserveKeysUntilTimeoutLocked(ctx context.Context, r *reservationTable, request *seguepb.AppendIfRequest) {
+func (t *term) reserveKeysUntilTimeoutLocked(
+	ctx context.Context,
+	r *reservationTable,
+	request *seguepb.AppendIfRequest,
+) {
 	reservation := t.reserveKeysLocked(ctx, r, request)
 	timeout := reservationTimeout
 	if requested, isRequested := findNumericHeader(ctx, reservationTimeoutHeader); isRequested {
@@ -136,7 +140,10 @@ func (r *reservationTable) endReservation(reservation *keyReservation) {
 	}
 	for hash := range slices.Chunk(reservation.keyHashes, keyHashBytes) {
 		key := keyHash(hash)
-		r.queues[key] = slices.DeleteFunc(r.queues[key], func(other *keyReservation) bool { return other == reservation })
+		r.queues[key] = slices.DeleteFunc(
+			r.queues[key],
+			func(other *keyReservation) bool { return other == reservation },
+		)
 		if len(r.queues[key]) == 0 {
 			delete(r.queues, key)
 		}

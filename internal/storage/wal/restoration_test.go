@@ -37,7 +37,12 @@ func TestIntactIndexNamesTheCollectionsThatARepairAffects(t *testing.T) {
 		data := c.readObject(key)
 		for _, damaged := range [][]byte{data[:len(data)-1], nil} {
 			c.replaceObject(key, damaged)
-			isAffected, err := FindLostCollections(c.ctx, c.store, testLog, []*seguepb.Damage{{Key: key, LosesData: true}})
+			isAffected, err := FindLostCollections(
+				c.ctx,
+				c.store,
+				testLog,
+				[]*seguepb.Damage{{Key: key, LosesData: true}},
+			)
 			require.NoError(c, err)
 			require.Equal(c, damaged == nil, isAffected(testCollection))
 			require.True(c, isAffected(testCollection+1))

@@ -84,7 +84,8 @@ func (k *keyTable) checkRevocations(ctx context.Context, request *seguepb.Append
 // the same token, and reserves its keys at a conflict, so that the third one meets no further revocation.
 func (r *Request) passRevocations(response *seguepb.AppendResponse) bool {
 	mayMatch := func(filter []byte) bool { return len(filter) == 0 || r.MatchesFilter(filter) }
-	if response.GetLastRevocation() <= r.checkedRevocation || slices.ContainsFunc(response.RevocationFilters, mayMatch) {
+	if response.GetLastRevocation() <= r.checkedRevocation ||
+		slices.ContainsFunc(response.RevocationFilters, mayMatch) {
 		return false
 	}
 	r.checkedRevocation, r.isTokenCached = response.LastRevocation, false

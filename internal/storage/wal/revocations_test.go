@@ -44,7 +44,9 @@ func TestFrequentRevocationsDoNotStarveAWriteWithASlowPING(t *testing.T) {
 	for _, pingDuration := range []time.Duration{3 * time.Second, 9 * time.Second} {
 		runCluster(t, func(c *testCluster) {
 			c.startOwner("a", Limits{})
-			c.runDuringRevocations(func() { assert.Equal(c, 3, c.appendUntilLogged(makeBlindWrite("1", "x"), pingDuration)) })
+			c.runDuringRevocations(
+				func() { assert.Equal(c, 3, c.appendUntilLogged(makeBlindWrite("1", "x"), pingDuration)) },
+			)
 		})
 	}
 }
@@ -81,14 +83,16 @@ func TestStalledWriteIsRefusedAfterADeleteThatMayMatchIt(t *testing.T) {
 				stalled, attemptCount := c.acquireToken(makeStalledWrite()), 0
 				c.revokeWithFilter("other")
 				time.Sleep(time.Second)
-				owner.setRPCInterceptor(func(_ context.Context, method string, handle func() (any, error)) (any, error) {
-					if method == "AppendIf" {
-						if attemptCount++; attemptCount == attemptNumber {
-							interfere(c)
+				owner.setRPCInterceptor(
+					func(_ context.Context, method string, handle func() (any, error)) (any, error) {
+						if method == "AppendIf" {
+							if attemptCount++; attemptCount == attemptNumber {
+								interfere(c)
+							}
 						}
-					}
-					return handle()
-				})
+						return handle()
+					},
+				)
 				require.ErrorIs(c, c.appendIf(stalled), ErrConflict, name)
 			})
 		}

@@ -55,7 +55,10 @@ func (r *lockedRandom) interceptRequest(_ context.Context, _ objstore.Request, a
 func TestLogInvariantsHoldUnderRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runCluster(t, func(c *testCluster) { runSimulation(c, &lockedRandom{source: rand.New(rand.NewPCG(seed, 0))}) })
+			runCluster(
+				t,
+				func(c *testCluster) { runSimulation(c, &lockedRandom{source: rand.New(rand.NewPCG(seed, 0))}) },
+			)
 		})
 	}
 }

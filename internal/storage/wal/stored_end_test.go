@@ -175,13 +175,14 @@ func TestSuccessorWhoseFenceIsLostDuringItsWaitFencesAgain(t *testing.T) {
 
 func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{}).setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			err := apply()
-			if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
-				return errInjected
-			}
-			return err
-		})
+		c.startOwner("a", Limits{}).
+			setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+				err := apply()
+				if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
+					return errInjected
+				}
+				return err
+			})
 		sequence := c.appendValues("x", "y")
 		end, err := catalog.New(c.store).ReadLogEnd(c.ctx, testLog)
 		require.NoError(c, err)

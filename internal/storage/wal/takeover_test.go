@@ -57,7 +57,9 @@ func TestFenceBelowTheTrimPointDoesNotCount(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
-		unblock := successor.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) })
+		unblock := successor.blockRequests(
+			func(request objstore.Request) bool { return isChunkRequest(request, "PUT", 2) },
+		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
 		c.appendValues("2", "3", "4")
@@ -67,7 +69,11 @@ func TestFenceBelowTheTrimPointDoesNotCount(t *testing.T) {
 
 		c.assignLog(successor)
 		assert.EqualValues(c, 6, c.appendValues("6"))
-		assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Fence, 4: chunk.Data, 5: chunk.Fence, 6: chunk.Data}, c.readTypes())
+		assert.Equal(
+			c,
+			map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Fence, 4: chunk.Data, 5: chunk.Fence, 6: chunk.Data},
+			c.readTypes(),
+		)
 		assert.False(c, previous.isActive())
 	})
 }
@@ -80,7 +86,9 @@ func TestRecoveryIgnoresAFenceThatReplacedATrimmedChunk(t *testing.T) {
 		c.appendValues("x")
 		previous.kill()
 		successor := c.addOwner("b", Limits{})
-		unblock := successor.blockRequests(func(request objstore.Request) bool { return isChunkRequest(request, "GET", 2) })
+		unblock := successor.blockRequests(
+			func(request objstore.Request) bool { return isChunkRequest(request, "GET", 2) },
+		)
 		c.assignLog(successor, successor)
 		successor.waitUntilActive()
 		c.trimLog(3)
@@ -187,7 +195,11 @@ func TestSuccessorWritesFenceThenKeyThenOutlastsTheLease(t *testing.T) {
 		successor.etcdDown.Store(false)
 		var changedAt time.Time
 		c.waitUntil("the successor is active", func() bool {
-			if key, _ := previous.GetValue(c.ctx, formatKeyName(testLog)); changedAt.IsZero() && string(key) != string(initialKey) {
+			if key, _ := previous.GetValue(
+				c.ctx,
+				formatKeyName(testLog),
+			); changedAt.IsZero() &&
+				string(key) != string(initialKey) {
 				changedAt = time.Now()
 			}
 			return successor.isActive()
@@ -238,7 +250,11 @@ func TestSuccessorSkipsTheWaitAfterARelease(t *testing.T) {
 		c.assignLog(successor, previous)
 		c.appendValues("y")
 		assert.Less(c, time.Since(reassignedAt), leaseDuration/2)
-		assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Data, 3: chunk.Release, 4: chunk.Fence, 5: chunk.Data}, c.readTypes())
+		assert.Equal(
+			c,
+			map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Data, 3: chunk.Release, 4: chunk.Fence, 5: chunk.Data},
+			c.readTypes(),
+		)
 		assert.Empty(c, previous.CollectReports())
 
 		successor.Close()
@@ -329,12 +345,23 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 		var expected []string
 		for sequence := uint64(1); sequence <= chunkCount; sequence++ {
 			operation := []record.Operation{record.Insert, record.Upsert, record.Delete}[sequence%3]
-			mutation := record.Mutation{Operation: operation, Rows: columnartest.FillRows(random, collection, record.NewBatch(collection, operation), 2)}
+			mutation := record.Mutation{
+				Operation: operation,
+				Rows:      columnartest.FillRows(random, collection, record.NewBatch(collection, operation), 2),
+			}
 			encoded, err := recordv1.Codec{}.Encode(collection, mutation)
 			require.NoError(c, err)
-			expected = append(expected, fmt.Sprint(schema.MakePosition(sequence, 0), operation, columnartest.FormatRows(mutation.Rows)))
-			data, _ := chunk.EncodeData(chunk.Identity{Log: testLog, Sequence: sequence}, []chunk.RequestID{{}},
-				[]*seguepb.LogRecord{{CollectionId: testCollection, Range: fullRange, RowCount: 2, Version: 1, Data: encoded}})
+			expected = append(
+				expected,
+				fmt.Sprint(schema.MakePosition(sequence, 0), operation, columnartest.FormatRows(mutation.Rows)),
+			)
+			data, _ := chunk.EncodeData(
+				chunk.Identity{Log: testLog, Sequence: sequence},
+				[]chunk.RequestID{{}},
+				[]*seguepb.LogRecord{
+					{CollectionId: testCollection, Range: fullRange, RowCount: 2, Version: 1, Data: encoded},
+				},
+			)
 			c.putChunk(sequence, data)
 		}
 		owner := c.addOwner("a", Limits{})
@@ -371,7 +398,10 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 				if err != nil || entry.Version != 1 {
 					return fmt.Errorf("record of version %d at position %d: %w", entry.Version, entry.Position, err)
 				}
-				decoded = append(decoded, fmt.Sprint(entry.Position, mutation.Operation, columnartest.FormatRows(mutation.Rows)))
+				decoded = append(
+					decoded,
+					fmt.Sprint(entry.Position, mutation.Operation, columnartest.FormatRows(mutation.Rows)),
+				)
 			}
 			return nil
 		}))

@@ -56,7 +56,11 @@ func (c *Client) Trim(ctx context.Context, log uint32, sequence uint64) error {
 		err = state.bucket.deleteChunks(ctx, from, trimPoint)
 	}
 	if errors.Is(err, errListingTimeout) {
-		c.config.Logger.Warn("a listing of trimmed chunks has timed out; expire the bucket's delete markers", "log", log)
+		c.config.Logger.Warn(
+			"a listing of trimmed chunks has timed out; expire the bucket's delete markers",
+			"log",
+			log,
+		)
 		nextScanAt = now + slowScanInterval
 		err = state.bucket.deleteLastChunks(ctx, max(deletedEnd, firstSequence), trimPoint)
 	}

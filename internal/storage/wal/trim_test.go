@@ -22,7 +22,9 @@ func TestTrimKeepsAFenceBetweenTwoTermsThatIsListedAsADataChunk(t *testing.T) {
 		for sequence := uint64(2); sequence <= 7; sequence++ {
 			require.NoError(c, objstore.Create(c.ctx, listed, formatTestKey(sequence), encodeForeignChunk(0), nil))
 		}
-		trimmer := NewClient(ClientConfig{Store: frozenListing{c.store, listed}, Catalog: c.catalog, Clock: c.readClock})
+		trimmer := NewClient(
+			ClientConfig{Store: frozenListing{c.store, listed}, Catalog: c.catalog, Clock: c.readClock},
+		)
 		defer trimmer.Close()
 		require.NoError(c, trimmer.Trim(c.ctx, testLog, 8))
 		require.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 5: chunk.Fence}, c.readTypes())
@@ -49,7 +51,9 @@ func TestTrimContinuesWhileAListingOfDeletedChunksTimesOut(t *testing.T) {
 		c.appendNumbers(100)
 		c.trimLog(20)
 		store := slowListing{c.store, formatTestKey(19)}
-		trimmer := NewClient(ClientConfig{Store: store, Catalog: c.catalog, Clock: c.readClock, Logger: c.client.config.Logger})
+		trimmer := NewClient(
+			ClientConfig{Store: store, Catalog: c.catalog, Clock: c.readClock, Logger: c.client.config.Logger},
+		)
 		defer trimmer.Close()
 		for _, trimPoint := range []uint64{77, 102} {
 			ctx, cancel := context.WithTimeout(c.ctx, time.Minute)

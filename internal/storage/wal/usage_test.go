@@ -15,7 +15,9 @@ func TestReportOfAShardStartsAfterItsPrunedSections(t *testing.T) {
 			var usage usageTable
 			addSection := func(sequence uint64) {
 				section := chunk.Section{CollectionID: testCollection, Range: lowerRange, Length: 10, RowCount: 1}
-				usage.addChunk(&chunk.Index{Identity: chunk.Identity{Sequence: sequence}, Sections: []chunk.Section{section}})
+				usage.addChunk(
+					&chunk.Index{Identity: chunk.Identity{Sequence: sequence}, Sections: []chunk.Section{section}},
+				)
 			}
 			addSection(5)
 			var shards []*seguepb.ShardLogState

@@ -133,5 +133,10 @@ func (b bucketLog) checkLocation(index *chunk.Index, sequence uint64) error {
 	if index.Log == b.log && index.Sequence == sequence {
 		return nil
 	}
-	return format.NewCorruptError(format.KindChunk, "the index states log %d and sequence %d", index.Log, index.Sequence)
+	return format.NewCorruptError(
+		format.KindChunk,
+		"the index states log %d and sequence %d",
+		index.Log,
+		index.Sequence,
+	)
 }

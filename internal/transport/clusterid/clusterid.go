@@ -125,7 +125,8 @@ func (i *Identity) interceptStream(
 ) error {
 	// The leader answers the Sync stream of a caller without a name by excluding that caller.
 	err := i.checkMetadata(stream.Context())
-	if err != nil && (info.FullMethod != seguepb.Coordinator_Sync_FullMethodName || getCallerName(stream.Context()) != "") {
+	if err != nil &&
+		(info.FullMethod != seguepb.Coordinator_Sync_FullMethodName || getCallerName(stream.Context()) != "") {
 		return err
 	}
 	return handle(service, stream)

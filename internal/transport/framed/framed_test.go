@@ -87,7 +87,12 @@ func TestFramesOfConcurrentSendersArriveWholeAndInOrder(t *testing.T) {
 				random := rand.New(rand.NewPCG(1, uint64(sender)))
 				for index := range uint32(frameCount) {
 					data := bytes.Repeat([]byte{byte(index)}, 1+random.IntN(1<<random.IntN(21)))
-					assert.NoError(t, connection.QueueFrame(protoFrame{&seguepb.ColumnData{FieldId: sender, Width: index, Data: data}}))
+					assert.NoError(
+						t,
+						connection.QueueFrame(
+							protoFrame{&seguepb.ColumnData{FieldId: sender, Width: index, Data: data}},
+						),
+					)
 					connection.Flush()
 				}
 			})

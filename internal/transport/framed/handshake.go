@@ -57,7 +57,10 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 		if config := d.Security.NewNodeClientTLS(address); config != nil {
 			c.stream = tls.Client(c.socket, config)
 		}
-		request := &seguepb.ReadHandshake{Authorization: d.Security.GetNodeAuthorization(), Cluster: d.Cluster.GetName()}
+		request := &seguepb.ReadHandshake{
+			Authorization: d.Security.GetNodeAuthorization(),
+			Cluster:       d.Cluster.GetName(),
+		}
 		response := &seguepb.ReadHandshake{}
 		if err := c.writeHandshake(request); err != nil {
 			return err
@@ -118,7 +121,10 @@ func runHandshake(ctx context.Context, connection net.Conn, exchange func(*Conn)
 }
 
 func (c *Conn) writeHandshake(message *seguepb.ReadHandshake) error {
-	data, err := proto.MarshalOptions{}.MarshalAppend(binary.LittleEndian.AppendUint32(nil, uint32(proto.Size(message))), message)
+	data, err := proto.MarshalOptions{}.MarshalAppend(
+		binary.LittleEndian.AppendUint32(nil, uint32(proto.Size(message))),
+		message,
+	)
 	if err == nil {
 		_, err = c.stream.Write(data)
 	}
@@ -132,7 +138,12 @@ func (c *Conn) readHandshake(message *seguepb.ReadHandshake) error {
 	}
 	frameBytes := binary.LittleEndian.Uint32(header[:])
 	if frameBytes > maxHandshakeBytes {
-		return fmt.Errorf("%w: the handshake has %d bytes, and the limit is %d", ErrFrameTooLarge, frameBytes, maxHandshakeBytes)
+		return fmt.Errorf(
+			"%w: the handshake has %d bytes, and the limit is %d",
+			ErrFrameTooLarge,
+			frameBytes,
+			maxHandshakeBytes,
+		)
 	}
 	data := make([]byte, frameBytes)
 	if _, err := io.ReadFull(c.stream, data); err != nil {

@@ -74,7 +74,13 @@ func (l *splitListener) routeConnection(connection net.Conn) {
 		case <-l.ctx.Done():
 		}
 	} else if err == nil {
-		l.logger.Debug("a read connection ended", "peer", connection.RemoteAddr(), "error", l.serveConnection(connection))
+		l.logger.Debug(
+			"a read connection ended",
+			"peer",
+			connection.RemoteAddr(),
+			"error",
+			l.serveConnection(connection),
+		)
 	}
 	_ = connection.Close()
 }

@@ -25,7 +25,10 @@ func (l *scriptedListener) Accept() (net.Conn, error) {
 }
 
 func TestAcceptContinuesAfterTheFileDescriptorsAreExhausted(t *testing.T) {
-	listener := &scriptedListener{connection: &net.TCPConn{}, results: []error{syscall.EMFILE, syscall.EMFILE, nil, net.ErrClosed}}
+	listener := &scriptedListener{
+		connection: &net.TCPConn{},
+		results:    []error{syscall.EMFILE, syscall.EMFILE, nil, net.ErrClosed},
+	}
 	served := make(chan net.Conn, 1)
 	AcceptConnections(listener, slog.Default(), func(connection net.Conn) { served <- connection })
 	require.Empty(t, listener.results)

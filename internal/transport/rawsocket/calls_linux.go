@@ -19,7 +19,15 @@ func writeSocket(descriptor uintptr, buffer []byte) (int, error) {
 }
 
 func callSocket(number, descriptor uintptr, buffer []byte, flags uintptr) (int, error) {
-	byteCount, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
+	byteCount, _, errno := syscall.RawSyscall6(
+		number,
+		descriptor,
+		uintptr(unsafe.Pointer(&buffer[0])),
+		uintptr(len(buffer)),
+		flags,
+		0,
+		0,
+	)
 	if errno != 0 {
 		return 0, errno
 	}

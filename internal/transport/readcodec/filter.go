@@ -51,7 +51,10 @@ func (a *filterArena) decodeValues(encoded []byte) (*seguepb.ValueSet, error) {
 	a.setCount++
 	r := fieldReader{rest: encoded}
 	for r.readField() {
-		if value, length := protowire.ConsumeVarint(r.payload); r.tag == 1<<3|bytesType && length == len(r.payload) && set.Integers == nil {
+		if value, length := protowire.ConsumeVarint(
+			r.payload,
+		); r.tag == 1<<3|bytesType && length == len(r.payload) &&
+			set.Integers == nil {
 			set.Integers = append(integers, protowire.DecodeZigZag(value))
 		} else {
 			r.mergeField(set)

@@ -74,7 +74,15 @@ func TestDecodersAgreeWithTheLibraryOnValidMergedAndCorruptInput(t *testing.T) {
 			}
 			expected := newMessage()
 			expectedError, err := proto.Unmarshal(encoded, expected), decode(encoded)
-			require.Equal(t, expectedError == nil, err == nil, "input %x: errors %v and %v", encoded, expectedError, err)
+			require.Equal(
+				t,
+				expectedError == nil,
+				err == nil,
+				"input %x: errors %v and %v",
+				encoded,
+				expectedError,
+				err,
+			)
 			require.True(t, err != nil || proto.Equal(expected, actual), "input %x", encoded)
 		}
 	}
@@ -95,7 +103,11 @@ func TestResponseIsEncodedAsByTheLibrary(t *testing.T) {
 }
 
 func TestCallFieldsMergeWithTheSharedFieldsAndDecodeWithoutAllocation(t *testing.T) {
-	expected := &seguepb.ReadRequest{CollectionId: 7, Limit: 10, Search: &seguepb.Search{Vectors: []byte{1, 2, 3, 4}, Probes: [][]byte{{5}}}}
+	expected := &seguepb.ReadRequest{
+		CollectionId: 7,
+		Limit:        10,
+		Search:       &seguepb.Search{Vectors: []byte{1, 2, 3, 4}, Probes: [][]byte{{5}}},
+	}
 	encoded, err := proto.Marshal(expected)
 	require.NoError(t, err)
 	expected.RequestId, expected.ShardIds, expected.Search.HashFraction = 1<<40, []uint32{0, 300}, 0.25

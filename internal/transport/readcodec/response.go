@@ -22,7 +22,11 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 		buffer = appendBytesField(buffer, 3, []byte(strings.ToValidUTF8(r.ErrorMessage, "?")))
 	}
 	for _, hashRange := range r.Ranges {
-		buffer = appendFieldHeader(buffer, 4, getVarintFieldBytes(hashRange.GetStart())+getVarintFieldBytes(hashRange.GetEnd()))
+		buffer = appendFieldHeader(
+			buffer,
+			4,
+			getVarintFieldBytes(hashRange.GetStart())+getVarintFieldBytes(hashRange.GetEnd()),
+		)
 		buffer = appendVarintField(appendVarintField(buffer, 1, hashRange.GetStart()), 2, hashRange.GetEnd())
 	}
 	for _, data := range r.Columns {
@@ -46,7 +50,9 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 
 func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {
 	payloadBytes := getVarintFieldBytes(uint64(data.FieldId)) + getVarintFieldBytes(uint64(data.Width)) +
-		getBytesFieldBytes(len(data.Data)) + getBytesFieldBytes(4*len(data.Offsets)) + getBytesFieldBytes(len(data.Nulls))
+		getBytesFieldBytes(
+			len(data.Data),
+		) + getBytesFieldBytes(4*len(data.Offsets)) + getBytesFieldBytes(len(data.Nulls))
 	buffer = slices.Grow(appendFieldHeader(buffer, 5, payloadBytes), payloadBytes)
 	buffer = appendVarintField(appendVarintField(buffer, 1, uint64(data.FieldId)), 2, uint64(data.Width))
 	buffer = appendBytesField(appendBytesField(buffer, 3, data.Data), 4, column.Cast[byte](data.Offsets))
@@ -80,7 +86,11 @@ type ResponseDecoder struct {
 // ResetResponse empties Response.
 func (d *ResponseDecoder) ResetResponse() {
 	response := &d.Response
-	*response = seguepb.ReadResponse{Ranges: response.Ranges[:0], Columns: response.Columns[:0], HitCounts: response.HitCounts[:0]}
+	*response = seguepb.ReadResponse{
+		Ranges:    response.Ranges[:0],
+		Columns:   response.Columns[:0],
+		HitCounts: response.HitCounts[:0],
+	}
 }
 
 // DecodeResponse replaces Response by the decoding of a copy of encoded. It is valid until the next call.

@@ -42,7 +42,10 @@ func (p *Policy) CheckNodeCertificate(now time.Time) error {
 	}
 	certificate, err := p.nodeServerTLS.GetCertificate(nil)
 	if err == nil && certificate.Leaf != nil && now.After(certificate.Leaf.NotAfter) {
-		return fmt.Errorf("the certificate of --node-tls-cert expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
+		return fmt.Errorf(
+			"the certificate of --node-tls-cert expired at %s",
+			certificate.Leaf.NotAfter.Format(time.RFC3339),
+		)
 	}
 	return err
 }

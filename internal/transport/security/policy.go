@@ -140,7 +140,13 @@ func (p *Policy) findGrants(credential []byte) (granted Access) {
 		}
 	}
 	for _, token := range p.tokens {
-		isEqual := subtle.ConstantTimeCompare(credential, token.value) | subtle.ConstantTimeCompare(password, token.value)
+		isEqual := subtle.ConstantTimeCompare(
+			credential,
+			token.value,
+		) | subtle.ConstantTimeCompare(
+			password,
+			token.value,
+		)
 		granted |= token.grants * Access(isEqual)
 	}
 	return granted

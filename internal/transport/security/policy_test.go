@@ -24,7 +24,12 @@ const (
 
 func newPolicy(t testing.TB) *security.Policy {
 	policy, err := security.NewPolicy(security.Config{
-		ApplicationTokens: []string{applicationToken, loginToken}, OperatorTokens: []string{operatorToken}, NodeTokens: []string{nodeToken},
+		ApplicationTokens: []string{
+			applicationToken,
+			loginToken,
+		},
+		OperatorTokens: []string{operatorToken},
+		NodeTokens:     []string{nodeToken},
 	})
 	require.NoError(t, err)
 	return policy
@@ -52,7 +57,14 @@ func TestEachTokenGrantsOnlyItsAccessInEveryHeaderForm(t *testing.T) {
 		encoded := security.EncodeToken(credential)
 		for _, header := range []string{encoded, "Basic " + encoded, "Bearer " + credential, "bearer " + credential} {
 			for index, required := range []security.Access{security.AccessApplication, security.AccessOperator, security.AccessNode} {
-				require.Equal(t, expected[index], policy.Authorize(header, required), "header %q, access %d", header, required)
+				require.Equal(
+					t,
+					expected[index],
+					policy.Authorize(header, required),
+					"header %q, access %d",
+					header,
+					required,
+				)
 			}
 		}
 	}
@@ -154,7 +166,11 @@ func TestARenewedCertificateIsServedWithoutARestart(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, runHandshake(t, server, security.TLSFiles{CAFile: files.CAFile}))
 	require.NoError(t, os.Remove(files.KeyFile))
-	require.NoError(t, runHandshake(t, server, security.TLSFiles{CAFile: files.CAFile}), "the last valid pair stays in use")
+	require.NoError(
+		t,
+		runHandshake(t, server, security.TLSFiles{CAFile: files.CAFile}),
+		"the last valid pair stays in use",
+	)
 }
 
 func FuzzAuthorize(f *testing.F) {

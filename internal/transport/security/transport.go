@@ -116,7 +116,8 @@ func (p *Policy) RequireOperator(next http.Handler) http.Handler {
 		case errors.Is(err, ErrPermissionDenied):
 			http.Error(writer, err.Error(), http.StatusForbidden)
 		default:
-			writer.Header().Set("WWW-Authenticate", `Basic realm="Segue: any user name, and the operator token as the password"`)
+			writer.Header().
+				Set("WWW-Authenticate", `Basic realm="Segue: any user name, and the operator token as the password"`)
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 		}
 	})

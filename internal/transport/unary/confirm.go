@@ -92,7 +92,8 @@ func RunAfterDelivery(ctx context.Context, action func()) (isPending func() bool
 	return func() bool {
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
-		return !session.isClosed && !added.isAcknowledged && (added.deadline.IsZero() || time.Now().Before(added.deadline))
+		return !session.isClosed && !added.isAcknowledged &&
+			(added.deadline.IsZero() || time.Now().Before(added.deadline))
 	}
 }
 

@@ -106,7 +106,10 @@ func TestOnlyNginxGetsTheDeliveryPingBeforeTheTrailers(t *testing.T) {
 		RunAfterDelivery(ctx, func() { delivered <- struct{}{} })
 		return nil
 	})
-	nginxSettings := []http2.Setting{{ID: http2.SettingHeaderTableSize}, {ID: http2.SettingInitialWindowSize, Val: maxWindowBytes}}
+	nginxSettings := []http2.Setting{
+		{ID: http2.SettingHeaderTableSize},
+		{ID: http2.SettingInitialWindowSize, Val: maxWindowBytes},
+	}
 	for _, settings := range [][]http2.Setting{nginxSettings, nginxSettings[:1], nginxSettings[1:]} {
 		client := connectFrameClient(t, server.address, settings...)
 		client.startCall(1)

@@ -176,7 +176,11 @@ func TestDrainedConnectionEndsItsOutputAfterTheACKOfItsDeliveryPing(t *testing.T
 	finishTime := time.Now()
 	f.finishCall()
 	waitForFrame[*http2.PingFrame](f.frameClient)
-	require.True(t, len(f.exchangePing()) == 1 || time.Since(finishTime) >= deliveryTimeout, "the output has ended before the ACK")
+	require.True(
+		t,
+		len(f.exchangePing()) == 1 || time.Since(finishTime) >= deliveryTimeout,
+		"the output has ended before the ACK",
+	)
 	require.NoError(t, f.WritePing(true, deliveryPing))
 	f.flushFrames()
 	require.Empty(t, f.readEvents())
@@ -252,7 +256,13 @@ func TestShortCallsDoNotProlongAShutdown(t *testing.T) {
 }
 
 func TestRenewalAfterFailedCallsWaitsOnlyForEarlierLongWrites(t *testing.T) {
-	f, goAway := newFixtureWithTraits(t, map[string]MethodTraits{echoMethod: {IsLongWrite: true}}), fmt.Sprint("GOAWAY ", maxStreamID)
+	f, goAway := newFixtureWithTraits(
+		t,
+		map[string]MethodTraits{echoMethod: {IsLongWrite: true}},
+	), fmt.Sprint(
+		"GOAWAY ",
+		maxStreamID,
+	)
 	f.session.runLocked(f.session.startDrain)
 	for range 2 * maxFailedCallCount {
 		f.session.runLocked(f.session.countFailedCall)

@@ -73,7 +73,10 @@ func TestHandlerGetsMetadataAndDeadlineAndReturnsItsStatus(t *testing.T) {
 		assert.Equal(t, []string{"a", "b"}, metadata.ValueFromIncomingContext(ctx, "name"))
 		return status.Error(codes.Unavailable, message+strings.Repeat("ü", maxFrameBytes))
 	}).address)
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "name", "a", "name", "b"), time.Hour)
+	ctx, cancel := context.WithTimeout(
+		metadata.AppendToOutgoingContext(t.Context(), "name", "a", "name", "b"),
+		time.Hour,
+	)
 	defer cancel()
 	result := status.Convert(invokeEcho(ctx, client, echoMethod, nil))
 	assert.Equal(t, codes.Unavailable, result.Code())
@@ -173,10 +176,14 @@ func TestDrainAcceptsTheCallsInTransitAndThenEndsTheOutput(t *testing.T) {
 func TestBusyConnectionIsReplacedEarlyWithoutAFailedCall(t *testing.T) {
 	server := startServer(t, Config{MaxConnectionAge: time.Hour, MaxBusyConnectionAge: time.Millisecond}, ConfirmCaller)
 	var dialCount atomic.Int64
-	client := connectClient(t, server.address, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		dialCount.Add(1)
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}))
+	client := connectClient(
+		t,
+		server.address,
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}),
+	)
 	for range busyCallCount - 1 {
 		require.NoError(t, invokeEcho(t.Context(), client, echoMethod, nil))
 	}
@@ -200,12 +207,26 @@ func FuzzSession(f *testing.F) {
 		seed.queueHeaders(1, fullMethod)
 		seed.queueHeaders(3, fullMethod)
 		require.NoError(f, errors.Join(
-			seed.WriteData(1, false, makePrefix(4)[:2]), seed.WriteData(1, false, makePrefix(4)[2:]),
-			seed.WriteDataPadded(1, true, []byte{0x0a, 2, 7, 7}, []byte{0}), seed.WriteData(3, false, makePrefix(0)),
-			seed.WritePing(true, confirmationPing), seed.WriteWindowUpdate(1, 100), seed.WriteRSTStream(3, http2.ErrCodeCancel),
+			seed.WriteData(1, false, makePrefix(4)[:2]),
+			seed.WriteData(1, false, makePrefix(4)[2:]),
+			seed.WriteDataPadded(1, true, []byte{0x0a, 2, 7, 7}, []byte{0}),
+			seed.WriteData(3, false, makePrefix(0)),
+			seed.WritePing(
+				true,
+				confirmationPing,
+			),
+			seed.WriteWindowUpdate(1, 100),
+			seed.WriteRSTStream(3, http2.ErrCodeCancel),
 			seed.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: []byte{0x82}, EndStream: true}),
-			seed.WriteContinuation(5, true, []byte{0x86, 0x84}), seed.WritePriority(7, http2.PriorityParam{}),
-			seed.WriteWindowUpdate(0, 100), seed.WritePing(false, goAwayPing), seed.WriteGoAway(0, http2.ErrCodeNo, nil)))
+			seed.WriteContinuation(5, true, []byte{0x86, 0x84}),
+			seed.WritePriority(7, http2.PriorityParam{}),
+			seed.WriteWindowUpdate(
+				0,
+				100,
+			),
+			seed.WritePing(false, goAwayPing),
+			seed.WriteGoAway(0, http2.ErrCodeNo, nil),
+		))
 		f.Add(seed.output.Bytes()[len(http2.ClientPreface):])
 	}
 	server := startServer(f, Config{}, ConfirmCaller)

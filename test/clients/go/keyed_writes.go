@@ -17,7 +17,9 @@ func runKeyedWrites(address, collection string) {
 		requireSuccess(client.Insert(metadata.AppendToOutgoingContext(ctx, "idempotency-key", "order-1"),
 			milvusclient.NewRowBasedInsertOption(collection, makeRow("repeated"))))
 	}
-	requireSuccess(client.Upsert(ctx, milvusclient.NewColumnBasedInsertOption(collection).WithInt64Column("id", []int64{1}).
-		WithFloatVectorColumn("vector", 2, [][]float32{{1, 2}}).WithVarcharColumn("label", []string{"upserted"})))
+	requireSuccess(
+		client.Upsert(ctx, milvusclient.NewColumnBasedInsertOption(collection).WithInt64Column("id", []int64{1}).
+			WithFloatVectorColumn("vector", 2, [][]float32{{1, 2}}).WithVarcharColumn("label", []string{"upserted"})),
+	)
 	requireSuccess(client.Delete(ctx, milvusclient.NewDeleteOption(collection).WithInt64IDs("id", []int64{2})))
 }

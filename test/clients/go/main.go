@@ -62,7 +62,14 @@ func (w *workload) createCollection(ctx context.Context) {
 		WithField(entity.NewField().WithName("stock").WithDataType(entity.FieldTypeInt64).WithDefaultValueLong(7)).
 		WithField(entity.NewField().WithName("sizes").WithDataType(entity.FieldTypeArray).WithElementType(entity.FieldTypeInt64).WithMaxCapacity(2)).
 		WithField(entity.NewField().WithName("details").WithDataType(entity.FieldTypeJSON))
-	requireNoError(w.client.CreateCollection(ctx, milvusclient.NewCreateCollectionOption(w.collection, schema).WithShardNum(2).WithConsistencyLevel(entity.ClStrong)))
+	requireNoError(
+		w.client.CreateCollection(
+			ctx,
+			milvusclient.NewCreateCollectionOption(w.collection, schema).
+				WithShardNum(2).
+				WithConsistencyLevel(entity.ClStrong),
+		),
+	)
 	indexOption := milvusclient.NewCreateIndexOption(w.collection, "vector", index.NewHNSWIndex(entity.L2, 8, 64))
 	requireNoError(requireSuccess(w.client.CreateIndex(ctx, indexOption)).Await(ctx))
 	load := requireSuccess(w.client.LoadCollection(ctx, milvusclient.NewLoadCollectionOption(w.collection)))
@@ -79,7 +86,9 @@ func (w *workload) insertRows(ctx context.Context) {
 		details, w.liveKeys[key] = append(details, fmt.Appendf(nil, `{"keys":[%d]}`, key)), true
 	}
 	result := requireSuccess(w.client.Insert(ctx, milvusclient.NewColumnBasedInsertOption(w.collection).
-		WithInt64Column("id", keys).WithFloatVectorColumn("vector", 2, vectors).WithVarcharColumn("tenant", slices.Repeat([]string{"a"}, rowsPerStep)).
+		WithInt64Column("id", keys).
+		WithFloatVectorColumn("vector", 2, vectors).
+		WithVarcharColumn("tenant", slices.Repeat([]string{"a"}, rowsPerStep)).
 		WithColumns(column.NewColumnInt64Array("sizes", sizes), column.NewColumnJSONBytes("details", details))))
 	requireKeys("insert", getIntegers(result.IDs), keys)
 	w.nextKey += rowsPerStep
@@ -88,21 +97,42 @@ func (w *workload) insertRows(ctx context.Context) {
 func (w *workload) runStep(ctx context.Context) {
 	key := w.nextKey
 	w.insertRows(ctx)
-	requireSuccess(w.client.Delete(ctx, milvusclient.NewDeleteOption(w.collection).WithInt64IDs("id", []int64{key + 5})))
+	requireSuccess(
+		w.client.Delete(ctx, milvusclient.NewDeleteOption(w.collection).WithInt64IDs("id", []int64{key + 5})),
+	)
 	delete(w.liveKeys, key+5)
 	expected := slices.Sorted(maps.Keys(w.liveKeys))
 
-	rows := requireSuccess(w.client.Query(ctx, milvusclient.NewQueryOption(w.collection).WithOutputFields("id", "stock").
-		WithFilter(`details["keys"][0] == {key} and array_contains(sizes, -1) and tenant == "a"`).WithTemplateParam("key", key)))
-	requireKeys("query", slices.Concat(getIntegers(rows.GetColumn("id")), getIntegers(rows.GetColumn("stock"))), []int64{key, 7})
-	hits := requireSuccess(w.client.Search(ctx, milvusclient.NewSearchOption(w.collection, 10, []entity.Vector{entity.FloatVector{0, 0}}).WithSearchParam("radius", "1.5")))
+	rows := requireSuccess(
+		w.client.Query(ctx, milvusclient.NewQueryOption(w.collection).WithOutputFields("id", "stock").
+			WithFilter(`details["keys"][0] == {key} and array_contains(sizes, -1) and tenant == "a"`).
+			WithTemplateParam("key", key)),
+	)
+	requireKeys(
+		"query",
+		slices.Concat(getIntegers(rows.GetColumn("id")), getIntegers(rows.GetColumn("stock"))),
+		[]int64{key, 7},
+	)
+	hits := requireSuccess(
+		w.client.Search(
+			ctx,
+			milvusclient.NewSearchOption(w.collection, 10, []entity.Vector{entity.FloatVector{0, 0}}).
+				WithSearchParam("radius", "1.5"),
+		),
+	)
 	requireKeys("range search", getIntegers(hits[0].IDs), expected[:5])
 
 	batchSize := len(expected)/4 + 1
 	queryOption := milvusclient.NewQueryIteratorOption(w.collection).WithBatchSize(batchSize).WithOutputFields("id")
 	requireKeys("query iterator", collectKeys(ctx, requireSuccess(w.client.QueryIterator(ctx, queryOption))), expected)
-	searchOption := milvusclient.NewSearchIteratorOption(w.collection, entity.FloatVector{0, 0}).WithBatchSize(batchSize).WithOutputFields("id")
-	requireKeys("search iterator", collectKeys(ctx, requireSuccess(w.client.SearchIterator(ctx, searchOption))), expected)
+	searchOption := milvusclient.NewSearchIteratorOption(w.collection, entity.FloatVector{0, 0}).
+		WithBatchSize(batchSize).
+		WithOutputFields("id")
+	requireKeys(
+		"search iterator",
+		collectKeys(ctx, requireSuccess(w.client.SearchIterator(ctx, searchOption))),
+		expected,
+	)
 }
 
 func collectKeys(ctx context.Context, iterator milvusclient.QueryIterator) (keys []int64) {
@@ -126,7 +156,11 @@ func (w *workload) checkCatalogCalls(ctx context.Context) {
 	}
 	counts := requireSuccess(w.client.Query(ctx, milvusclient.NewQueryOption(alias).WithOutputFields("count(*)")))
 	requireKeys("count", getIntegers(counts.GetColumn("count(*)")), []int64{int64(len(w.liveKeys))})
-	if err := w.client.CreatePartition(ctx, milvusclient.NewCreatePartitionOption(w.collection, "other")); err == nil || !strings.Contains(err.Error(), "CreatePartition") {
+	if err := w.client.CreatePartition(
+		ctx,
+		milvusclient.NewCreatePartitionOption(w.collection, "other"),
+	); err == nil ||
+		!strings.Contains(err.Error(), "CreatePartition") {
 		log.Panicf("CreatePartition returned %v, expected an error that names the call", err)
 	}
 	requireNoError(w.client.DropAlias(ctx, milvusclient.NewDropAliasOption(alias)))

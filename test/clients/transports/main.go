@@ -85,10 +85,14 @@ func makeSearch(vectors [][]float32) request {
 	for _, vector := range vectors {
 		placeholder.Values = append(placeholder.Values, column.Cast[byte](vector))
 	}
-	group := requireSuccess(proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{placeholder}}))
+	group := requireSuccess(
+		proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{placeholder}}),
+	)
 	return request{fmt.Sprintf("search %d", len(vectors)), "Search", "entities/search", &milvuspb.SearchRequest{
-		CollectionName: collection, UseDefaultConsistency: true, SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: "10"}},
-		SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
+		CollectionName:        collection,
+		UseDefaultConsistency: true,
+		SearchParams:          []*commonpb.KeyValuePair{{Key: "topk", Value: "10"}},
+		SearchInput:           &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
 	}, object{"collectionName": collection, "data": vectors, "limit": 10}}
 }
 
@@ -97,11 +101,20 @@ func makeInsert(name string, vectors [][]float32) request {
 	for key, vector := range vectors {
 		rows = append(rows, object{"id": key, "vector": vector})
 	}
-	keys := &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: listKeys(len(rows))}}}
-	values := &schemapb.VectorField{Dim: dimension, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: slices.Concat(vectors...)}}}
+	keys := &schemapb.ScalarField{
+		Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: listKeys(len(rows))}},
+	}
+	values := &schemapb.VectorField{
+		Dim:  dimension,
+		Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: slices.Concat(vectors...)}},
+	}
 	return request{fmt.Sprintf("insert %d", len(rows)), "Insert", "entities/insert", &milvuspb.InsertRequest{
 		CollectionName: name, NumRows: uint32(len(rows)), FieldsData: []*schemapb.FieldData{
-			{FieldName: "id", Field: &schemapb.FieldData_Scalars{Scalars: keys}}, {FieldName: "vector", Field: &schemapb.FieldData_Vectors{Vectors: values}},
+			{
+				FieldName: "id",
+				Field:     &schemapb.FieldData_Scalars{Scalars: keys},
+			},
+			{FieldName: "vector", Field: &schemapb.FieldData_Vectors{Vectors: values}},
 		},
 	}, object{"collectionName": name, "data": rows}}
 }
@@ -109,7 +122,10 @@ func makeInsert(name string, vectors [][]float32) request {
 func makeGet(keyCount int) request {
 	keys := listKeys(keyCount)
 	return request{fmt.Sprintf("get %d", keyCount), "Query", "entities/get", &milvuspb.QueryRequest{
-		CollectionName: collection, UseDefaultConsistency: true, OutputFields: []string{"*"}, Expr: "id in " + string(requireSuccess(json.Marshal(keys))),
+		CollectionName:        collection,
+		UseDefaultConsistency: true,
+		OutputFields:          []string{"*"},
+		Expr:                  "id in " + string(requireSuccess(json.Marshal(keys))),
 	}, object{"collectionName": collection, "id": keys}}
 }
 
@@ -120,7 +136,10 @@ type client struct {
 }
 
 func (c *client) sendREST(path string, body []byte) {
-	response := requireSuccess(http.Post("http://"+c.address+"/v2/vectordb/"+path, "application/json", bytes.NewReader(body))) //nolint:bodyclose // It is closed below.
+	//nolint:bodyclose // It is closed below.
+	response := requireSuccess(
+		http.Post("http://"+c.address+"/v2/vectordb/"+path, "application/json", bytes.NewReader(body)),
+	)
 	defer response.Body.Close()
 	c.response.Reset()
 	requireSuccess(io.Copy(&c.response, response.Body))
@@ -135,7 +154,13 @@ func (c *client) sendObject(path string, body object) {
 
 func (c *client) sendGRPC(method string, message []byte) {
 	var response []byte
-	err := c.connection.Invoke(context.Background(), milvusapi.MethodPrefix+method, message, &response, grpc.ForceCodec(rawCodec{}))
+	err := c.connection.Invoke(
+		context.Background(),
+		milvusapi.MethodPrefix+method,
+		message,
+		&response,
+		grpc.ForceCodec(rawCodec{}),
+	)
 	// Field 1 is the status, which is empty on success.
 	if err != nil || !bytes.HasPrefix(response, []byte{0x0a, 0}) {
 		log.Panicf("%s: %v %.300q", method, err, response)
@@ -145,7 +170,9 @@ func (c *client) sendGRPC(method string, message []byte) {
 // readCPUTime sums the run time of a process's threads.
 func readCPUTime(pid int) (total time.Duration) {
 	for _, path := range requireSuccess(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) {
-		total += time.Duration(requireSuccess(strconv.ParseInt(strings.Fields(string(requireSuccess(os.ReadFile(path))))[0], 10, 64)))
+		total += time.Duration(
+			requireSuccess(strconv.ParseInt(strings.Fields(string(requireSuccess(os.ReadFile(path))))[0], 10, 64)),
+		)
 	}
 	return total
 }
@@ -161,7 +188,9 @@ func measureCalls(pid int, duration time.Duration, sendRequest func()) (latency,
 		latencies = append(latencies, time.Since(startTime))
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2].Microseconds(), (readCPUTime(pid) - startCPUTime).Microseconds() / int64(len(latencies))
+	return latencies[len(latencies)/2].Microseconds(), (readCPUTime(pid) - startCPUTime).Microseconds() / int64(
+		len(latencies),
+	)
 }
 
 func main() {
@@ -169,8 +198,11 @@ func main() {
 	pid := flag.Int("pid", 0, "the proxy's process ID")
 	duration := flag.Duration("duration", time.Second, "time per operation and protocol")
 	flag.Parse()
-	c := &client{address: *address, connection: requireSuccess(grpc.NewClient(*address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(milvusapi.MaxResponseBytes))))}
+	c := &client{
+		address: *address,
+		connection: requireSuccess(grpc.NewClient(*address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(milvusapi.MaxResponseBytes)))),
+	}
 	for _, name := range []string{collection, writeTarget} {
 		c.sendObject("collections/create", object{"collectionName": name, "dimension": dimension})
 		defer c.sendObject("collections/drop", object{"collectionName": name})

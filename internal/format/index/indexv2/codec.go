@@ -42,7 +42,10 @@ func (c Codec) Encode(input rabitq.BuildInput) ([]byte, error) {
 		row := rows.getRow(uint32(position))
 		codes := column.Cast[int8](row[rowHeaderSize:])
 		scale := rabitq.QuantizeVector(residual.Values, codes)
-		binary.LittleEndian.PutUint32(row, math.Float32bits(residual.Constant+2*scale*simd.DotInt8(residual.Centroid, codes)))
+		binary.LittleEndian.PutUint32(
+			row,
+			math.Float32bits(residual.Constant+2*scale*simd.DotInt8(residual.Centroid, codes)),
+		)
 		binary.LittleEndian.PutUint32(row[4:], math.Float32bits(scale))
 	})
 	return format.Seal(c.Kind(), c.Version(), object), nil
@@ -51,7 +54,13 @@ func (c Codec) Encode(input rabitq.BuildInput) ([]byte, error) {
 // Open implements index.Codec.
 func (c Codec) Open(data []byte, codebook *rabitq.Codebook) (*rabitq.Index, error) {
 	rowSize := getRowSize(codebook)
-	return index.OpenObject(data, c.Version(), codebook, rowSize, func(tail []byte) rabitq.Refiner { return &rerankRows{tail, rowSize} })
+	return index.OpenObject(
+		data,
+		c.Version(),
+		codebook,
+		rowSize,
+		func(tail []byte) rabitq.Refiner { return &rerankRows{tail, rowSize} },
+	)
 }
 
 // rerankRows implements rabitq.Refiner.
@@ -74,6 +83,10 @@ func (r *rerankRows) EstimateDistance(query []float32, position uint32) (term, d
 	// Rounding is uniform within one step, and the distance holds twice the inner product.
 	const deviationPerScale = 0.5773503 // 2 / sqrt(12)
 	row := r.getRow(position)
-	bias, scale := math.Float32frombits(binary.LittleEndian.Uint32(row)), math.Float32frombits(binary.LittleEndian.Uint32(row[4:]))
+	bias, scale := math.Float32frombits(
+		binary.LittleEndian.Uint32(row),
+	), math.Float32frombits(
+		binary.LittleEndian.Uint32(row[4:]),
+	)
 	return bias - 2*scale*simd.DotInt8(query, column.Cast[int8](row[rowHeaderSize:])), deviationPerScale * scale
 }

@@ -33,7 +33,12 @@ func (r *reader) readBlockHeader(index int) (block columnar.BlockHeader, err err
 		return block, err
 	}
 	if bytes.HasPrefix(prefix, []byte(segment.ParquetMagic)) {
-		return block, fmt.Errorf("%w: a Parquet segment is outside the read range [%d, %d]", format.ErrUnsupportedVersion, version, version)
+		return block, fmt.Errorf(
+			"%w: a Parquet segment is outside the read range [%d, %d]",
+			format.ErrUnsupportedVersion,
+			version,
+			version,
+		)
 	}
 	envelope, err := format.ParseHeader(prefix)
 	if err != nil {
@@ -46,18 +51,42 @@ func (r *reader) readBlockHeader(index int) (block columnar.BlockHeader, err err
 		return block, err
 	}
 	if len(prefix) < dataOffset || envelope.PayloadLength != uint64(object.Size()-format.HeaderSize) {
-		return block, newCorruptError("file %d has %d bytes, and its envelope states a payload of %d", index, object.Size(), envelope.PayloadLength)
+		return block, newCorruptError(
+			"file %d has %d bytes, and its envelope states a payload of %d",
+			index,
+			object.Size(),
+			envelope.PayloadLength,
+		)
 	}
-	storedIndex, storedCount := binary.LittleEndian.Uint32(prefix[format.HeaderSize:]), binary.LittleEndian.Uint32(prefix[format.HeaderSize+4:])
+	storedIndex, storedCount := binary.LittleEndian.Uint32(
+		prefix[format.HeaderSize:],
+	), binary.LittleEndian.Uint32(
+		prefix[format.HeaderSize+4:],
+	)
 	if int(storedIndex) != index || int(storedCount) != len(r.layout) {
-		return block, newCorruptError("file is column %d of %d, expected %d of %d", storedIndex, storedCount, index, len(r.layout))
+		return block, newCorruptError(
+			"file is column %d of %d, expected %d of %d",
+			storedIndex,
+			storedCount,
+			index,
+			len(r.layout),
+		)
 	}
 	if block, err = columnar.ParseBlockHeader(prefix[blockOffset:]); err != nil {
 		return block, newCorruptError("file %d: %v", index, err)
 	}
-	if block.FieldID != layout.FieldID || block.Width != layout.Width || blockOffset+block.GetBlockSize() != object.Size() {
-		return block, newCorruptError("file %d has field ID %d, width %d and a block of %d bytes, expected %d, %d and %d",
-			index, block.FieldID, block.Width, block.GetBlockSize(), layout.FieldID, layout.Width, object.Size()-blockOffset)
+	if block.FieldID != layout.FieldID || block.Width != layout.Width ||
+		blockOffset+block.GetBlockSize() != object.Size() {
+		return block, newCorruptError(
+			"file %d has field ID %d, width %d and a block of %d bytes, expected %d, %d and %d",
+			index,
+			block.FieldID,
+			block.Width,
+			block.GetBlockSize(),
+			layout.FieldID,
+			layout.Width,
+			object.Size()-blockOffset,
+		)
 	}
 	return block, nil
 }

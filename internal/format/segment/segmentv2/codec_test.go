@@ -63,8 +63,16 @@ func TestAGeneralParquetReaderSeesTheRowsNamesAndMetadata(t *testing.T) {
 		data, rows := newTestFile(t, schema, 77)
 		file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
 		require.NoError(t, err)
-		require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(readWithParquetLibrary(t, file, segment.NewBatch(schema))))
-		require.Subset(t, file.Schema().Columns(), [][]string{{"id"}, {"embedding", "list", "element"}, {"nullable_json"}, {"$position"}})
+		require.Equal(
+			t,
+			columnartest.FormatRows(rows),
+			columnartest.FormatRows(readWithParquetLibrary(t, file, segment.NewBatch(schema))),
+		)
+		require.Subset(
+			t,
+			file.Schema().Columns(),
+			[][]string{{"id"}, {"embedding", "list", "element"}, {"nullable_json"}, {"$position"}},
+		)
 		for key, expected := range map[string]string{kindKey: "segment", versionKey: "2"} {
 			value, _ := file.Lookup(key)
 			require.Equal(t, expected, value)
@@ -100,7 +108,9 @@ func TestAMalformedFooterIsCorruptAndNeedsLittleMemory(t *testing.T) {
 		"nested structs": strings.Repeat("\x1c", maxFooterBytes),
 		"nested lists":   strings.Repeat("\x19", maxFooterBytes),
 	} {
-		data := append(binary.LittleEndian.AppendUint32([]byte(segment.ParquetMagic+footer), uint32(len(footer))), segment.ParquetMagic...)
+		data := append(
+			binary.LittleEndian.AppendUint32([]byte(segment.ParquetMagic+footer), uint32(len(footer))),
+			segment.ParquetMagic...)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := Codec{}.Open(columnartest.NewSmallSchema(3), [][]byte{data})
@@ -126,7 +136,11 @@ func FuzzDirectory(f *testing.F) {
 	f.Add(object, data)
 	f.Fuzz(func(t *testing.T, object, data []byte) {
 		fuzztest.LimitAllocation(t, len(object)+len(data))
-		text, layout := base64.StdEncoding.EncodeToString(columnartest.Reseal(format.KindSegment, version, object)), segment.NewBatch(schema)
+		text, layout := base64.StdEncoding.EncodeToString(
+			columnartest.Reseal(format.KindSegment, version, object),
+		), segment.NewBatch(
+			schema,
+		)
 		parsed, err := parseDirectory(text, schema, layout, len(data))
 		if err != nil {
 			require.ErrorIs(t, err, format.ErrCorrupt)
@@ -175,7 +189,11 @@ func BenchmarkVectorColumn(b *testing.B) {
 			structs[index] = row{int64(index), math.MaxInt32, [512]byte(rows[1].Bytes(index))}
 		}
 		var output bytes.Buffer
-		writer := parquet.NewGenericWriter[row](&output, parquet.SkipPageBounds("embedding"), parquet.PageBufferSize(maxVectorPageBytes))
+		writer := parquet.NewGenericWriter[row](
+			&output,
+			parquet.SkipPageBounds("embedding"),
+			parquet.PageBufferSize(maxVectorPageBytes),
+		)
 		b.SetBytes(rowCount * 512)
 		for b.Loop() {
 			output.Reset()

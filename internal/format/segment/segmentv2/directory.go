@@ -47,7 +47,14 @@ func (d *directory) encode() string {
 		if entry.optional {
 			optional = 1
 		}
-		appendNumbers(int(entry.fieldID), entry.width, optional, int(entry.pageShift), int(entry.checksum), len(entry.pages))
+		appendNumbers(
+			int(entry.fieldID),
+			entry.width,
+			optional,
+			int(entry.pageShift),
+			int(entry.checksum),
+			len(entry.pages),
+		)
 		for _, page := range entry.pages {
 			appendNumbers(page.offset, page.length)
 		}
@@ -96,7 +103,13 @@ func parseDirectory(text string, schema *seguepb.Schema, layout column.Batch, da
 
 func (e *columnEntry) validate(schema *seguepb.Schema, layout *column.Column, rowCount int) error {
 	if e.fieldID != layout.FieldID || e.width != layout.Width {
-		return newCorruptError("column has field ID %d and width %d, expected %d and %d", e.fieldID, e.width, layout.FieldID, layout.Width)
+		return newCorruptError(
+			"column has field ID %d and width %d, expected %d and %d",
+			e.fieldID,
+			e.width,
+			layout.FieldID,
+			layout.Width,
+		)
 	}
 	if e.optional && !columnar.AllowsNulls(schema, e.fieldID) {
 		return newCorruptError("field %d is optional, expected required", e.fieldID)
@@ -110,7 +123,13 @@ func (e *columnEntry) validate(schema *seguepb.Schema, layout *column.Column, ro
 	}
 	for index, page := range e.pages {
 		if expected := min(pageRowCount, rowCount-index*pageRowCount) * e.width; isVector && page.length != expected {
-			return newCorruptError("field %d: page %d has %d bytes, expected %d", e.fieldID, index, page.length, expected)
+			return newCorruptError(
+				"field %d: page %d has %d bytes, expected %d",
+				e.fieldID,
+				index,
+				page.length,
+				expected,
+			)
 		}
 	}
 	return nil

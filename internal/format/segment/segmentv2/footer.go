@@ -34,6 +34,9 @@ func computeFileChecksum(prefixChecksum uint32, tail []byte) (offset int, digits
 	if !found || len(value) != checksumDigitCount {
 		return 0, "", false
 	}
-	checksum := format.UpdateChecksum(format.UpdateChecksum(prefixChecksum, tail[:offset]), tail[offset+checksumDigitCount:])
+	checksum := format.UpdateChecksum(
+		format.UpdateChecksum(prefixChecksum, tail[:offset]),
+		tail[offset+checksumDigitCount:],
+	)
 	return offset, fmt.Sprintf("%08x", checksum), true
 }

@@ -53,7 +53,10 @@ func classifyOtherFormat(object segment.Object) error {
 	if err != nil {
 		return err
 	}
-	if header, err := format.ParseHeader(prefix); err == nil && header.Kind == format.KindSegment && header.Version != version {
+	if header, err := format.ParseHeader(
+		prefix,
+	); err == nil && header.Kind == format.KindSegment &&
+		header.Version != version {
 		return format.Range{Min: version, Max: version}.Check(format.KindSegment, header.Version)
 	}
 	return newCorruptError("the object does not end with %q", segment.ParquetMagic)
@@ -89,7 +92,12 @@ func (r *reader) ReadColumnInto(scratch segment.Scratch, fieldID uint32) (column
 		return column.Column{}, err
 	}
 	if checksum := format.Checksum(body); checksum != entry.checksum {
-		return column.Column{}, newCorruptError("field %d: page checksum is %08x, expected %08x", fieldID, checksum, entry.checksum)
+		return column.Column{}, newCorruptError(
+			"field %d: page checksum is %08x, expected %08x",
+			fieldID,
+			checksum,
+			entry.checksum,
+		)
 	}
 	page, err := parseScalarPage(body, entry, r.RowCount())
 	if err != nil {
@@ -103,7 +111,11 @@ func (r *reader) ReadVectors(fieldID uint32) (column.Vectors, error) {
 	if err != nil {
 		return column.Vectors{}, err
 	}
-	vectors := column.Vectors{Dimension: entry.width / 4, PageShift: entry.pageShift, Pages: make([][]float32, len(entry.pages))}
+	vectors := column.Vectors{
+		Dimension: entry.width / 4,
+		PageShift: entry.pageShift,
+		Pages:     make([][]float32, len(entry.pages)),
+	}
 	for index, page := range entry.pages {
 		data, err := segment.ReadRange(r.object, page.offset, page.length)
 		if err != nil {

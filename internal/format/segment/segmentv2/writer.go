@@ -40,7 +40,12 @@ type writer struct {
 	checksumEnd int
 }
 
-func writeFile(buffer *segment.Buffer, collectionSchema *seguepb.Schema, rows column.Batch, vectorPageBytes int) ([]byte, error) {
+func writeFile(
+	buffer *segment.Buffer,
+	collectionSchema *seguepb.Schema,
+	rows column.Batch,
+	vectorPageBytes int,
+) ([]byte, error) {
 	output := writer{data: append(buffer.Reserve(estimateFileSize(rows, vectorPageBytes)), segment.ParquetMagic...)}
 	pageDirectory := directory{rowCount: rows.Len()}
 	rowGroup := parquetformat.RowGroup{NumRows: int64(rows.Len()), FileOffset: int64(len(output.data))}
@@ -52,7 +57,8 @@ func writeFile(buffer *segment.Buffer, collectionSchema *seguepb.Schema, rows co
 			field = &seguepb.Field{Id: values.FieldID, Name: positionColumnName, Type: seguepb.DataType_DATA_TYPE_INT64}
 		}
 		entry := columnEntry{fieldID: values.FieldID, width: values.Width}
-		entry.optional = columnar.AllowsNulls(collectionSchema, values.FieldID) && (field.GetNullable() || columnar.HasNulls(values))
+		entry.optional = columnar.AllowsNulls(collectionSchema, values.FieldID) &&
+			(field.GetNullable() || columnar.HasNulls(values))
 		chunk := parquetformat.ColumnMetaData{
 			Encoding:  []parquetformat.Encoding{parquetformat.Plain, parquetformat.RLE},
 			NumValues: int64(rows.Len()), DataPageOffset: int64(len(output.data)),
@@ -78,7 +84,11 @@ func writeFile(buffer *segment.Buffer, collectionSchema *seguepb.Schema, rows co
 		pageDirectory.columns = append(pageDirectory.columns, entry)
 	}
 	return output.writeFooter(&parquetformat.FileMetaData{
-		Version: 1, Schema: elements, NumRows: rowGroup.NumRows, RowGroups: []parquetformat.RowGroup{rowGroup}, CreatedBy: "segue",
+		Version:   1,
+		Schema:    elements,
+		NumRows:   rowGroup.NumRows,
+		RowGroups: []parquetformat.RowGroup{rowGroup},
+		CreatedBy: "segue",
 		KeyValueMetadata: []parquetformat.KeyValue{
 			{Key: kindKey, Value: format.KindSegment.String()},
 			{Key: versionKey, Value: strconv.Itoa(version)},
@@ -106,7 +116,11 @@ func estimateFileSize(rows column.Batch, vectorPageBytes int) int {
 // in-memory width of 8 bytes, so their columns are read without copying and no value is rounded.
 func buildSchemaElements(field *seguepb.Field, optional bool) []parquetformat.SchemaElement {
 	required := thrift.New(parquetformat.Required)
-	element := parquetformat.SchemaElement{Name: field.GetName(), FieldID: int32(field.GetId()), RepetitionType: required}
+	element := parquetformat.SchemaElement{
+		Name:           field.GetName(),
+		FieldID:        int32(field.GetId()),
+		RepetitionType: required,
+	}
 	if optional {
 		element.RepetitionType = thrift.New(parquetformat.Optional)
 	}

@@ -41,10 +41,19 @@ func (Codec) Decode(data []byte) (tombstone.Set, error) {
 		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "%v", err)
 	}
 	if keys.Width != 0 && keys.Width != 8 || columnar.HasNulls(&keys) {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "keys have width %d or a null, expected width 0 or 8 and no null", keys.Width)
+		return tombstone.Set{}, format.NewCorruptError(
+			format.KindTombstone,
+			"keys have width %d or a null, expected width 0 or 8 and no null",
+			keys.Width,
+		)
 	}
 	if len(positions) != 8*keys.Len() {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "positions have %d bytes, expected %d", len(positions), 8*keys.Len())
+		return tombstone.Set{}, format.NewCorruptError(
+			format.KindTombstone,
+			"positions have %d bytes, expected %d",
+			len(positions),
+			8*keys.Len(),
+		)
 	}
 	return tombstone.Set{Keys: keys, Positions: column.Cast[schema.Position](positions)}, nil
 }

@@ -56,9 +56,15 @@ func sortKeys(keys *column.Column) []sortEntry {
 		}
 	}
 	if keys.Width > 0 {
-		slices.SortFunc(entries, func(left, right sortEntry) int { return cmp.Compare(left.integerKey, right.integerKey) })
+		slices.SortFunc(
+			entries,
+			func(left, right sortEntry) int { return cmp.Compare(left.integerKey, right.integerKey) },
+		)
 	} else {
-		slices.SortFunc(entries, func(left, right sortEntry) int { return bytes.Compare(keys.Bytes(left.row), keys.Bytes(right.row)) })
+		slices.SortFunc(
+			entries,
+			func(left, right sortEntry) int { return bytes.Compare(keys.Bytes(left.row), keys.Bytes(right.row)) },
+		)
 	}
 	return entries
 }
@@ -84,7 +90,10 @@ func (Codec) Encode(set tombstone.Set) []byte {
 			for index%restartInterval != 0 && prefixLength < min(len(key), len(previousString)) && key[prefixLength] == previousString[prefixLength] {
 				prefixLength++
 			}
-			object = binary.AppendUvarint(binary.AppendUvarint(object, uint64(prefixLength)), uint64(len(key)-prefixLength))
+			object = binary.AppendUvarint(
+				binary.AppendUvarint(object, uint64(prefixLength)),
+				uint64(len(key)-prefixLength),
+			)
 			object, previousString = append(object, key[prefixLength:]...), key
 		}
 		position := set.Positions[entry.row]
@@ -101,8 +110,12 @@ func (c Codec) Decode(data []byte) (tombstone.Set, error) {
 		return tombstone.Set{}, err
 	}
 	if stream.KeyBytes > column.MaxDataBytes {
-		return tombstone.Set{}, format.NewCorruptError(format.KindTombstone, "the keys have %d bytes, and the limit is %d",
-			stream.KeyBytes, column.MaxDataBytes)
+		return tombstone.Set{}, format.NewCorruptError(
+			format.KindTombstone,
+			"the keys have %d bytes, and the limit is %d",
+			stream.KeyBytes,
+			column.MaxDataBytes,
+		)
 	}
 	set := tombstone.Set{Keys: stream.Layout, Positions: make([]schema.Position, 0, stream.Count)}
 	set.Keys.Data = make([]byte, 0, stream.KeyBytes)

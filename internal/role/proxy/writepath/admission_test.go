@@ -141,7 +141,11 @@ type writeOverload struct {
 }
 
 // measureSmallWrites requires that no small write is refused, and that the log is at least 90% utilized.
-func (o writeOverload) measureSmallWrites(t *testing.T, duration time.Duration, isFIFO bool) (durations []time.Duration) {
+func (o writeOverload) measureSmallWrites(
+	t *testing.T,
+	duration time.Duration,
+	isFIFO bool,
+) (durations []time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	log := &simulatedLog{bytesPerSecond: o.mibPerSecond << 20, latency: 100 * time.Millisecond, isFIFO: isFIFO}
@@ -179,7 +183,11 @@ func TestWriteOverloadUsesTheLogAndStallsNoSmallWrite(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				require.Less(t, slices.Max(overload.measureSmallWrites(t, 30*time.Second, false)), maxSmallWriteDuration)
+				require.Less(
+					t,
+					slices.Max(overload.measureSmallWrites(t, 30*time.Second, false)),
+					maxSmallWriteDuration,
+				)
 			})
 		})
 	}

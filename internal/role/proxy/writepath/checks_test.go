@@ -22,10 +22,14 @@ import (
 // insertIfUnused inserts the value 1 unless one of keys has a row. It calls afterCheck after each check.
 func (f *logFixture) insertIfUnused(w *Writer, afterCheck func(), keys ...int64) error {
 	_, err := w.Write(f.Context(), &milvusapi.WriteRequest{
-		Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
+		Collection: f.Collection,
+		Mutation:   record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
 		CheckKeys: func(_ context.Context, keys *column.Column) error {
 			defer afterCheck()
-			if slices.ContainsFunc(column.Cast[int64](keys.Data), func(key int64) bool { return f.ReadValue(key) != 0 }) {
+			if slices.ContainsFunc(
+				column.Cast[int64](keys.Data),
+				func(key int64) bool { return f.ReadValue(key) != 0 },
+			) {
 				return milvusapi.ErrAlreadyExists
 			}
 			return nil
@@ -83,8 +87,10 @@ func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
 	w := f.addWriter()
 	insertRow := func(key int64, contentHash uint64, excludedHashes ...uint64) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
-			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, key)},
-			ContentHash: contentHash, ExcludedContentHashes: excludedHashes,
+			Collection:            f.Collection,
+			Mutation:              record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, key)},
+			ContentHash:           contentHash,
+			ExcludedContentHashes: excludedHashes,
 		})
 		return err
 	}
@@ -126,9 +132,11 @@ func TestEqualWriteIsFoundWithoutARevocation(t *testing.T) {
 	require.NoError(t, revocation.RevokeOnce(t.Context(), func() error { return nil }))
 	upsertRow := func(value float32, contentHash uint64) error {
 		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
-			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(value, 7)},
-			ContentHash: contentHash, ExcludedContentHashes: []uint64{contentHash - 1, contentHash},
-			Revocation: revocation,
+			Collection:            f.Collection,
+			Mutation:              record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(value, 7)},
+			ContentHash:           contentHash,
+			ExcludedContentHashes: []uint64{contentHash - 1, contentHash},
+			Revocation:            revocation,
 		})
 		return err
 	}
@@ -145,8 +153,10 @@ func TestFindWriteRequiresEveryPartAndWritesNothing(t *testing.T) {
 	w := f.addWriter()
 	makeRequest := func(firstAutomaticID int64, keys ...int64) *milvusapi.WriteRequest {
 		return &milvusapi.WriteRequest{
-			Collection: f.Collection, Mutation: record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
-			ResendID: chunk.RequestID{1}, FirstAutomaticID: firstAutomaticID,
+			Collection:       f.Collection,
+			Mutation:         record.Mutation{Operation: record.Insert, Rows: writetest.MakeRows(1, keys...)},
+			ResendID:         chunk.RequestID{1},
+			FirstAutomaticID: firstAutomaticID,
 		}
 	}
 	_, err := w.FindWrite(t.Context(), makeRequest(7, 7), "live")

@@ -24,7 +24,11 @@ func (f *logFixture) makeMarkedUpsert(callHash uint64, key int64) *milvusapi.Wri
 }
 
 func (f *logFixture) findCall(w *Writer, callHash uint64, needsDeliveryNotice bool) bool {
-	lookup := &milvusapi.WriteRequest{Collection: f.Collection, CallHash: callHash, NeedsDeliveryNotice: needsDeliveryNotice}
+	lookup := &milvusapi.WriteRequest{
+		Collection:          f.Collection,
+		CallHash:            callHash,
+		NeedsDeliveryNotice: needsDeliveryNotice,
+	}
 	isLogged, err := w.FindCall(f.Context(), lookup, "former")
 	require.NoError(f, err)
 	return isLogged

@@ -191,7 +191,11 @@ func TestConcurrentBlindAndDependentWritesAreLinearizable(t *testing.T) {
 					steps[0].isRead, steps[0].value = true, f.ReadValue(key)
 				case 1:
 					steps[0].isIncrement = true
-					err := f.writeAfterRead(w, record.Upsert, func() column.Batch { return writetest.MakeRows(f.ReadValue(key)+1, key) })
+					err := f.writeAfterRead(
+						w,
+						record.Upsert,
+						func() column.Batch { return writetest.MakeRows(f.ReadValue(key)+1, key) },
+					)
 					assert.NoError(t, err)
 				default:
 					value, nextKey := float32(1000*(client*stepCount+index+1)), (key+1)%keyCount
@@ -199,7 +203,11 @@ func TestConcurrentBlindAndDependentWritesAreLinearizable(t *testing.T) {
 					assert.NoError(t, f.upsertRows(w, value, key, nextKey))
 				}
 				for _, step := range steps {
-					operation := porcupine.Operation{Input: step, Call: int64(callTime), Return: int64(time.Since(startTime))}
+					operation := porcupine.Operation{
+						Input:  step,
+						Call:   int64(callTime),
+						Return: int64(time.Since(startTime)),
+					}
 					histories[client] = append(histories[client], operation)
 				}
 			}

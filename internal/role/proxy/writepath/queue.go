@@ -36,7 +36,8 @@ func (q *writeQueue) tryAddWrite(now time.Duration, queuedBytes int64) *list.Ele
 	if now-q.refusalTime > writeSheddingTimeout {
 		q.limitBytes = 0
 	}
-	if oldest := q.startTimes.Front(); q.limitBytes == 0 && oldest != nil && queuedBytes > maxStalledWriteBytes && now-oldest.Value.(time.Duration) > maxWriteAge {
+	if oldest := q.startTimes.Front(); q.limitBytes == 0 && oldest != nil && queuedBytes > maxStalledWriteBytes &&
+		now-oldest.Value.(time.Duration) > maxWriteAge {
 		q.limitBytes = maxStalledWriteBytes
 	}
 	if q.limitBytes > 0 && queuedBytes > q.limitBytes {

@@ -90,9 +90,11 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	}
 	// Without a leader, the end of the refusal would never be announced.
 	if request.Collection.GetOverloaded() && w.directives.IsFresh() {
-		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable,
+		return milvusapi.WriteResult{}, milvusapi.NewError(
+			milvusapi.ErrUnavailable,
 			"no row was written: backpressure: the compaction of collection %q is far behind, or its replicas lag or lack memory",
-			request.Collection.GetName())
+			request.Collection.GetName(),
+		)
 	}
 	operation := newWriteOperation(w, request)
 	defer operation.releaseKeys()

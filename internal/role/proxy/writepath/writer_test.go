@@ -115,7 +115,11 @@ func TestWriteIsSplitByHashRangeInTheGateVersionAndTheLastDuplicateWins(t *testi
 				for row, value := range column.Cast[float32](mutation.Rows[1].Data) {
 					key := mutation.Rows.Keys().Bytes(row)
 					assert.True(t, schema.ContainsHash(logged.Range, schema.HashKey(key)))
-					assert.EqualValues(t, log, collection.Collection.Shards[schema.FindShardIndex(collection.Collection.Shards, key)].Log)
+					assert.EqualValues(
+						t,
+						log,
+						collection.Collection.Shards[schema.FindShardIndex(collection.Collection.Shards, key)].Log,
+					)
 					assert.EqualValues(t, int(value)%60, mutation.Rows.Keys().Int64(row))
 					assert.GreaterOrEqual(t, value, float32(40))
 					writtenCount++
