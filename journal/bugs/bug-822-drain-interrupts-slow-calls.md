@@ -14,3 +14,6 @@
 **Test.** `TestKnownBugDrainInterruptsACallOfTwentySeconds`.
 
 **Cost.** None.
+
+**A probable instance.** `TestRollingRestartFromAPreviousReleaseAndBack` once got EOF in both generations while a proxy of d58eb88 stopped, at a load average of 270. Its client has no retries, so any call that outlasts the 8 s gets that error,
+and the drain's code is the same in both releases. Two independent clusters failed together, which suggests the host. No log was kept and it was not reproduced, so a slow call caused by a newer node is not excluded.
