@@ -147,6 +147,7 @@ and makes no lookup (`TestGoCallThatEqualsAnUndeliveredWriteIsRefusedOnlyWithARe
 
 **Two tests had been eased, and are restored.** The damage matrix had got idempotency keys; it now writes distinct rows without keys, and skips the chunks that have only notices. `test_equal_deletes_of_short_lived_clients_all_apply` had lost its relay.
 With that relay unchanged, 29 of 60 runs failed on a saturated machine: it wrote each frame separately, so a client could close between its response and the PING. It now forwards what it has read in one write, as a TCP balancer does, and 60 of 60 passed.
-A path that does separate the two causes the documented refusal.
+An independent review (a model) found that this still eases the test: TCP keeps no write boundaries, so the old relay was valid, and the guarantees promised that such writes apply.
+The refusal is therefore BUG-980, a regression from the deleted exemptions, with an expected failure whose relay delays the PING.
 
 **Remains.** REST, and balancers that terminate HTTP/2. A second resend of equal content on a connection that has had its refusal, which equals the application's repetition.

@@ -36,6 +36,7 @@ CASES = [
     ("BUG-302", "import_ends_query_node_at_low_data_limit"),
     ("BUG-851", "burst_behind_stall_ends_log_owner"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
+    ("BUG-980", "closed_client_makes_equal_delete_fail"),
     ("BUG-628", "iterators_refuse_filter_params"),
 ]
 FIXED_CASES = [

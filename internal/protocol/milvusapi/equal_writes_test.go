@@ -264,18 +264,22 @@ func TestGoCallThatEqualsAnUndeliveredWriteIsRefusedOnlyWithARetryHeader(t *test
 	}
 }
 
-// No earlier call of either connection exempts a write of a client that does not mark its resends.
+// No earlier call of either connection exempts a write. Only the Go SDK marks its resends.
 func TestCallThatEqualsAnUndeliveredWriteIsRefusedOnceOnEachConnection(t *testing.T) {
 	connectors := []func(*testing.T, *Server, string) sdkClient{dialSDK, reconnectSDK, startSDK}
-	for _, userAgent := range userAgents[1:] {
+	for _, userAgent := range userAgents {
 		for _, connectFirst := range connectors {
 			for _, connectSecond := range connectors {
 				server, backend := newRowServer(t, true)
 				require.NoError(t, connectFirst(t, server, userAgent).deleteRows("id > 0"))
 				require.NoError(t, connectFirst(t, server, userAgent).insertRow(1))
 				second := connectSecond(t, server, userAgent)
-				require.Equal(t, codes.DeadlineExceeded, status.Code(second.deleteRows("id > 0")), userAgent)
-				require.Equal(t, codes.DeadlineExceeded, status.Code(second.insertRow(1)), userAgent)
+				resender := second
+				if userAgent == "grpc-go" {
+					resender.ctx = metadata.AppendToOutgoingContext(second.ctx, "x-retry-attempty", "1")
+				}
+				require.Equal(t, codes.DeadlineExceeded, status.Code(resender.deleteRows("id > 0")), userAgent)
+				require.Equal(t, codes.DeadlineExceeded, status.Code(resender.insertRow(1)), userAgent)
 				require.NoError(t, backend.checkSingleRow(), userAgent)
 				require.NoError(t, second.insertRow(1), userAgent)
 				require.Equal(t, 2, backend.countRows(1), userAgent)
