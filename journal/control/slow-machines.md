@@ -33,3 +33,27 @@ The model also spread a shard's demand evenly. The slow node then stayed overloa
 A node keeps its estimate through its own restart, because its peer's permit is decided as soon as it serves. A new leader has none for a node that is down.
 
 This was tested in simulations with those figures, and not again on separate machines.
+
+## The resulting rules
+
+### Capacity during a restart
+
+Before a query node gets its permit, the leader spreads that node's CPU use over the other replicas of its shards. It scales that use by each node's slowdown: how much longer its small reads take than those of the fastest replica of the same shard, stolen time included. If one would exceed 80% of its `GOMAXPROCS`, the shards first get
+temporary replicas on nodes with spare cores, or the permit waits for running restarts. If neither helps, it waits only while one would exceed 100%. After `--restart-timeout`, it is granted.
+
+Nodes that advertise the same host are assumed to share their cores, and never wait for each other. The rule covers neither proxies nor memory.
+
+### Faulty nodes
+
+A node that runs but cannot perform its role keeps serving what it has. `seguectl status` shows its fault, and an outage of etcd or the bucket as the leader's.
+
+| Fault | Detected after | Consequence |
+| --- | --- | --- |
+| It cannot read or write the bucket | About 10 s | It loses its tasks, and gets no task, replica or log. Its logs move after 30 s. |
+| The leader cannot connect to a log node, a standby or a query, data or index node. It calls a query node only when it connects, before a permit, and while no proxy reaches it. | 3 to 12 s | It gets no log or task, gets a replica only if no other node can serve that shard, and counts towards no drain permit. Its logs move after 30 s. |
+| The leader cannot use the bucket, and a standby can | About 30 s | It resigns. If it owns logs, they move 5 s later. |
+| A standby lacks the bucket or accepts no connection, and another is healthy | As above | It declines one election. |
+| Proxies cannot connect to a log node | At once for a new node, otherwise within 6 s; `status` takes 6 to 9 s | If only some or none of them, and no other proxy, miss another log node, it gets no log and counts towards no permit. Its logs move after 30 s. |
+| A proxy or a log node is slow: the leader's round trip to it takes 4 times the median of its role, and 20 ms more | 3 s | It is ejected until it has been fast for 30 s. A proxy fails `/readyz`, and asks its clients to reconnect after `--drain-delay`. A log node hands over its logs. Fewer than half of a role are ejected, or one of two. |
+| It alone cannot reach etcd | 4 s | It learns of a new leader from the nodes in its routing, and gets no new log. |
+| Fewer than half of the other registered nodes reach the leader | 20 s | It resigns, if a standby is registered. |

@@ -62,3 +62,42 @@ A delete by filter at first repeated its scan after a conflict. If the scan is l
 attempt conflicts: with a scan of 15 s beside 190,000 written keys per second, it had deleted nothing at its timeout of 45 s. A larger
 table only moves that limit. The later attempts now look up the keys of the first one, with the filter as a further condition, and the
 same delete takes one scan. A row that has come to match in between stays, as it would without a conflict.
+
+## The resulting rules
+
+The condition keeps an abandoned attempt from undoing a later write. An insert, an upsert and a delete by key are *blind*. A delete by
+filter is *dependent*, because its rows result from a read. So are a partial upsert, and an insert with automatic keys, which checks that no row has them. For each log, the proxy:
+
+1. takes a **token**: the owner's term and its count of admitted appends. A blind write reuses the token of the owner's last response;
+2. sends an HTTP/2 PING to the client. If the call is not cancelled before the ACK, whatever the client writes after abandoning it follows the token;
+3. reads strongly, if the write is dependent;
+4. appends with the token and a hash of each key.
+
+The owner records each key's recent writes. An append **conflicts** if, since its token, one of its keys has been written, the term has changed, or the table has
+evicted a write. The proxy then starts again at step 1, with all rows. No row is left out in favour of
+another write: that write may be an abandoned one.
+
+So that hot keys starve no write, the owner queues **reservations** for each key. They are ordered by time: of a blind write's arrival, or of a dependent write's start at its proxy. So writes that span
+logs do not wait for each other in a cycle.
+
+| Append | If another request precedes it | After a conflict |
+| --- | --- | --- |
+| The first attempt of a blind write | Conflicts at once | Reserves nothing |
+| Its second attempt | Conflicts at once | Reserves all its keys |
+| Any other | Waits for up to 2 s | Reserves all its keys |
+
+A reservation lasts until the write is admitted, until its proxy gives up, or for 2 s plus 50 µs per key after its last attempt.
+So a paused proxy can stall a contended key for about 4 s. If a write's PING and key check took over 1 s, twice that time replaces the 2 s, up to 10 s. A blind write does not conflict with one that had its reservation before the token, since that cannot be
+its client's next write. Blind writes of a hot key therefore take about three round trips to the client each, in parallel. Dependent writes of the same rows run one at a time.
+
+A proxy queues the partial upserts of one row. The first takes the token and reads. It then confirms the callers of up to 64 others, applies their patches in order, and sends a **chain** of
+ordinary appends, each with its own request ID and the row up to its own patch. The owner admits a prefix of the chain, with no other write of the key in between. The rest wait for the next chain.
+
+A delete by filter also **revokes** the collection's earlier tokens, so an abandoned insert cannot add a matching row afterwards. Writes in progress then
+conflict once or twice. The delete waits for those that have a reservation, whose tokens stay valid.
+
+REST has no PING. The proxy looks for the client's FIN instead. If a request has stalled for 400 ms, between a new connection and its headers or within its body,
+it gets the token of the moment at which the stall began, and a conflict is refused with 503. A revocation counts for it only if one of its rows matches the delete's filter,
+which the owner returns for the proxy to evaluate. A filter above 4 KiB, or before the collection's last 4,096, counts as a match.
+If such a write spans logs, a dry run in each first finds its conflicts and reserves its keys. A connection may also have been idle in its client's pool, so a stall before its
+first headers turns that 503 into a 307 redirect to the same URL, which only a waiting client follows.

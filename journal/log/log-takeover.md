@@ -48,3 +48,45 @@ were each caught by a rule's test. 150 seeds of the random fault test passed.
 Under `-race`, the random fault test crashed in the race runtime in 5 of 5 runs. In Go 1.26 all timers of a synctest
 bubble share one race context, and a timer that is already expired fires on its creator's thread. The package's tests
 therefore run with `GOMAXPROCS` 1.
+
+## The resulting rules
+
+### Ownership
+
+A node that is assigned a log:
+
+1. asks the previous owner, whom a key in etcd names, for a handover;
+2. writes a **fence** chunk at the end. Fences are never deleted, so the previous owner's next PUT fails however long it was paused;
+3. lists above the fence, and reads the trim point and a live manifest. If any is above the fence, the key was free only because its chunk was trimmed
+   or lost, and the node starts again there;
+4. writes the ownership key and the stored end, outlasts the previous owner's lease and reads its fence again, unless that owner has handed over or written a **release** chunk;
+5. states the end, and acknowledges writes.
+
+In a handover, the owner states the end until its successor does, so strong reads do not wait. If the bucket is down, it does so for as long as etcd renews its lease, unless it has begun to write a release, which follows a successful read of the bucket.
+
+A takeover after a crash takes about 30 times the bucket's latency if that exceeds 2 s.
+Above 5 s, a log accepts no write.
+
+### Read index
+
+A read index is an end above every write that was acknowledged before it was requested. A strong read waits until its replica has applied one. A
+replica serves other reads while it has applied one that is under 4 s old.
+
+An owner states the end under a lease of 1 s, from the start of a request that confirmed its ownership: a chunk's PUT, a probe that finds no foreign chunk,
+or a read of an ownership key that is unchanged since before such a probe. So either the bucket or etcd sustains the lease. etcd counts only while the owner
+follows a leader and the bucket lists it as the log's owner. A new etcd waits until that list is empty. A fence can be lost, so once the
+lease has expired, a PUT or probe counts only if the key is unchanged or the bucket has no sign of a later chunk. Otherwise the write's outcome is unknown.
+
+Without an owner, a reader finds the end in the bucket: the first of two consecutive keys that GET finds absent, if a later read of the trim
+point is not above it. A listing and the stored end show the chunks beyond a gap. Fences at the end are left out.
+
+| Down | Reads | Writes |
+| --- | --- | --- |
+| Coordinator | Continue | Continue until the unflushed limit |
+| etcd | Continue | Continue; a takeover from a crashed owner waits |
+| Bucket | Continue | Refused after 3 s |
+| Owner | Continue | Wait for the takeover |
+| Bucket, for the owner alone | Continue | Refused for about 35 s, until the log moves. That node gets no log until it reaches the bucket, and none for balance for 10 minutes. |
+| Bucket, and also etcd, a coordinator or the owner | Strong reads fail within 1 s, others after 4 s | Refused |
+
+These times count from the start of the outage. The proxy retries a read before it returns the error.

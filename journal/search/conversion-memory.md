@@ -42,3 +42,20 @@ with `VmData` less the runtime's free pages, because the runtime never unmaps, a
 
 With `RLIMIT_DATA` of a running query node lowered to 10 MiB above its `VmData`, conversion of 1.5 million rows waited with "22 MiB of
 available memory, and needs 59 MiB". It finished after the limit was lifted.
+
+## The resulting rules
+
+A merge, a rewrite or a training starts only on a worker that has the memory for it. A conversion also needs room on every replica.
+Otherwise the task waits, and the status names a node with the available and the required amount. Raise that node's limit, or add a node.
+
+| Resource | Required |
+| --- | --- |
+| A worker's memory (Linux only) | 32 bytes per row and tombstone, the tombstone files, and five segments. A training needs its sample and up to 192 MiB. |
+| A replica's memory, for a conversion | 96 bytes per row and tombstone, and one copy of the shard's merged index |
+| Memory that stays free | A tenth of the node's limit. For tasks other than conversions, at most 128 MiB. |
+| Cache disk | For a conversion, twice the input. For another task, inputs that the disk cannot hold count as memory. |
+
+A worker that lacks the memory for a merge writes segments of down to an eighth of their size. While a merge still does not fit, the shard's smaller merges
+continue, a client's `compact` stays incomplete, and debt can refuse writes.
+
+The limit is the lowest of the machine's memory, the control groups and `RLIMIT_DATA`. Mapped files do not count as used.

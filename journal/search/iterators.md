@@ -64,3 +64,18 @@ the other roles. A page now waits for a lost node until the routing omits it, or
 
 `test_iterators.py` and `test_upgrade.py` page through 20,000 rows in which every vector occurs at least 5 times and one
 1,500 times, across proxy restarts, a rollback and a conversion, and compare the whole order with brute force.
+
+## The resulting rules
+
+A replica retains the view of a search iterator's first page for 10 minutes after each page. If these views hold more outdated bytes than the replica has, plus 256 MiB, it drops the
+least recently used ones.
+
+After each page, the proxy has a second replica of each shard retain the same view, for 10 minutes after its last use. It asks that replica if the first has lost the view and cannot restore it.
+
+The iterator's token has the log sequences of its views, and fingerprints of their keys, vectors and output fields. A replica without the view restores it from its current rows: it hides
+the later ones, and revives those that were replaced or deleted since. If a flush or a compaction has dropped one of those, the fingerprints differ, and the iterator expires unless the second replica has the view. It also
+expires on a node with other SIMD instructions, whose scores differ by rounding.
+
+pymilvus's `Collection.search_iterator` and Java's `searchIterator` carry only a short ID and the sum of the fingerprints. Without their view on either replica, they continue on the current rows if
+that sum is unchanged, and expire otherwise. If a replica has other rows under the ID and query of a first page, the proxy draws another ID. After 16 attempts, which takes thousands of
+equal iterators within 10 minutes, the older iterator loses its view. The sum has 32 bits. With a `radius`, they keep 26, partly in the ID, so their first page takes two searches.

@@ -135,3 +135,30 @@ was 1.2 to 3.1 s, while its median was 0.1 to 1.6 s. One queue would have a lowe
 - An equal read of another client counts as a retry, and is deferred instead of refused.
 - If one proxy of several is in a surge and leaves it, the other's rate halves under its queue. At 1.9 times the capacity, 1 of 200 simulated reads timed out for that probable reason, in an earlier version.
 - Compaction is not paused while reads queue. It used under a tenth of the host in the failing runs, and its budget already follows the searches' latency.
+
+## The resulting rules
+
+### The proxy's queues
+
+A proxy has one queue for each collection's light reads, strong reads and scans. Each limits its running reads. The others wait, before they cost any ranking or call.
+
+- The limit starts at 64. It rises while reads wait, and falls, to at least 8, while the query nodes report queues that never empty. It also returns to 64 while reads that have their turn wait for one of the proxy's cores.
+- One more read runs for every 4 new ones that wait, so the proxy with the longest queue gets the largest share of the nodes.
+- A read that has no replica to ask, or whose last one has been silent for 1 s, does not count.
+- After a queue has been nonempty for 100 ms, its calls are hedged only if their node has been silent for 250 ms.
+
+| Load | Effect |
+| --- | --- |
+| A short burst, a restart or a stall | Reads wait in the order of arrival. |
+| An overload: the queue takes over 0.4 s, and grows by another eighth | The excess is refused, so answers take about 0.5 s. |
+| A *surge*: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms | The queue is cut to half of the limit until the ratio is below 1.3, and the excess is refused. The answers stay fast. |
+
+A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
+An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.
+
+A surge is not detected if reads already wait for over 100 ms on the nodes, as slow scans do.
+
+### A query node's queues
+
+A node refuses a read if the reads that wait in its queue need more processor time than half of the read's timeout, or if 16,384 wait there or for the log. How long they have waited does not matter, so a node that was paused refuses nothing.
+A refused read asks each other replica of the shard once. It fails if they all refuse it, are unreachable, or are silent for over 1 s.

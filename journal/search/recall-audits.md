@@ -86,3 +86,40 @@ No known shape makes audits raise an effort on a cluster, so only the seeded tes
 
 Each audit had the weight of the searches since the previous one. That number follows the previous audit's cost, so a few audits had most of the weight. A cluster at a recall of 0.980 reported 0.996 for 30 s,
 and a new leader once reported 0.880 at 0.974. The searches now weight only the mean of each class and effort. The decisions never used these weights.
+
+## The resulting rules
+
+### An audit
+
+1. A proxy copies one query vector and its filter. The client's search does not wait.
+2. It searches the copy for a *reference*, at 2 efforts above the default or the class's effort, whichever is higher.
+3. It searches the copy at effort 5, 6 and so on, until no hit of the reference is missing. The missing share is the *loss* of that effort. At least 10 hits are compared.
+
+One audit in 32 has a full reference, which reads 8 times the lists of a default search, and at least 2 million codes. If that finds a row which the usual reference
+misses, the next 32 audits have it too. No reference scans a large collection whole.
+
+### Decisions
+
+An effort may have a mean loss of 0.045, which leaves 0.005 for the rows that the reference misses. Two sequential tests run for each effort of a class:
+
+| Decision | Evidence | Typical number of audits |
+| --- | --- | --- |
+| Proof: the effort may be used | 95% confidence, for any distribution of the losses | 69 without a loss, 160 at a loss of 0.025, 400 at 0.035 |
+| Refutation: the class moves to the next effort | Recent losses, which earlier audits do not dilute | 20 at a loss of 0.1, 6 at 0.2 |
+
+Efforts from 8 up need no proof until they are refuted. Only a *busy* class, with 20 searches per second at a proxy, can earn a lower one.
+
+The leading coordinator combines the audits of all proxies, and sends them one *calibration*: the effort of each class. Its version rises with each change.
+A restarted proxy has it before it serves, and a new leader learns it from the proxies. It is not stored, so every class has the default after a stop of the whole cluster.
+Without a leader, or under one of d58eb88, each proxy continues the calibration with its own audits.
+
+### Cost
+
+A proxy runs one audit at a time, or up to 16 for the classes of the second row. A failed audit keeps its turn for another 250 ms.
+Query node time excludes the time in queues, so a backlog does not slow the audits.
+
+| Class | Query node time for its audits | While reads queue at the proxy |
+| --- | --- | --- |
+| Busy, and settled | 2% of the time of its searches | The same above effort 5, otherwise none |
+| Busy, and in doubt or within 512 audits of a change that left it above effort 5 | 12.5% of that time | The same, because a lower effort can end the queue |
+| All others together | 2% of a core per proxy, after a first 0.5 s | None |

@@ -95,3 +95,20 @@ One further run of the same cluster, with the final rules, went through the whol
 
 After the conversion, one node's `RLIMIT_DATA` was lowered to 502 MiB under load. Within 4 s its anonymous memory fell from 451 to 198 MiB, and it kept answering. The script then raised the limit
 of the wrong process, so only `TestResidentBytesFollowTheMemoryLimitAndTheHeap` shows that the copies return. No run had a control group's limit.
+
+## The resulting rules
+
+On Linux, a node copies the columns that searches read, and their index files, into memory of its own. It verifies each copy once. Damage to a cache file cannot reach a copy, so
+reads of it compute no checksum. Queries, gets and counts use the copies too. They cause none, except that a page which tests over 16,000 rows causes those of the key and the filtered columns.
+
+| Order | Data |
+| --- | --- |
+| 1 | Index files, and columns of up to 64 bytes per value, such as keys and numbers |
+| 2 | Vectors without 8-bit rows: those of generation 1, and those without an index |
+| 3 | Vectors of generation 2, and wider columns |
+
+Copying starts about a second after a column's first search, and takes at most a quarter of a core. A load copies the searched columns of its new segments before they serve.
+Data that was searched in the last minute comes before all other data, and a copy is dropped after 10 minutes without a search. If a node's files exceed three quarters of its memory, it copies
+only the first row of the table.
+
+The copies take only spare memory. The kernel can evict the cached pages of the copied files, except on a tmpfs, where the data is then in memory twice.
