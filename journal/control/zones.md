@@ -18,6 +18,8 @@ The balancer paired each source with the least loaded node alone. With zones, th
 **Wrong guesses.** A first version skipped the targets that were loading. The property test then found restarts that moved data: with the least loaded node skipped, the next one could take a shard, which the stable state never tried.
 Such a target now keeps its turn and starts no move. Ranking every node for every replica made the first plan of 16,000 replicas on 1,000 nodes take 265 ms instead of 49. With a test of the load before the rank, it takes 31 ms.
 
+`status` first counted a replica from its node's report. The proxies still had it as a fallback address for a moment, and a test hid that with a wait of 1 s. A replica now counts once every proxy has applied a route to it.
+
 ## Restarts
 
 Query nodes get permits in one zone at a time. That costs waves: three instead of two, for two replicas in three zones. With two replicas, the loss of a second zone during a wave still stops the shards that the two share.

@@ -31,8 +31,9 @@ type shardState struct {
 	assignment *seguepb.ReplicaAssignment
 	// supersededTime is set on the parent of a split.
 	supersededTime time.Time
-	// route is the latest routing entry.
-	route *seguepb.ShardRoute
+	// route is the latest routing entry, from the pass routeRevision. Every live proxy has applied earlierRoute.
+	route, earlierRoute *seguepb.ShardRoute
+	routeRevision       uint64
 }
 
 func (s *shardState) setRecords(collection *seguepb.CollectionRecord, manifest *seguepb.Manifest) {

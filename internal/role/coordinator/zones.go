@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,22 @@ func findOnlyZone(nodes []*nodeState) string {
 	return zone
 }
 
+// findOnlyRoutedZoneLocked returns the zone whose loss would stop a shard, or "". A replica that a proxy does not
+// use yet is no protection.
+func (s *scheduler) findOnlyRoutedZoneLocked(shard *shardState, appliedRevision uint64) string {
+	var servingNodes, routedNodes []*nodeState
+	addresses := shard.getAppliedRoute(appliedRevision).GetAddresses()
+	for _, nodeID := range s.replicas[shard.key] {
+		if node := s.nodes[nodeID]; s.isReplicaServingLocked(shard.key, nodeID) {
+			servingNodes = append(servingNodes, node)
+			if slices.Contains(addresses, node.registration.GetAddress()) {
+				routedNodes = append(routedNodes, node)
+			}
+		}
+	}
+	return cmp.Or(findOnlyZone(routedNodes), findOnlyZone(servingNodes))
+}
+
 // listZoneRisksLocked returns the value of ClusterStatus.zone_risks.
 func (s *scheduler) listZoneRisksLocked() (risks []string) {
 	if findOnlyZone(s.listMembersLocked()) != "" {
@@ -34,16 +51,11 @@ func (s *scheduler) listZoneRisksLocked() (risks []string) {
 			risks = append(risks, fmt.Sprintf("%s has every running node with the capability %q", zone, capability))
 		}
 	}
+	appliedRevision := s.getAppliedRoutingRevisionLocked(s.revision)
 	for _, id := range s.collectionIDs {
 		shardIDsByZone := map[string][]string{}
 		for _, shard := range s.collections[id].routedShards {
-			var servingNodes []*nodeState
-			for _, nodeID := range s.replicas[shard.key] {
-				if s.isReplicaServingLocked(shard.key, nodeID) {
-					servingNodes = append(servingNodes, s.nodes[nodeID])
-				}
-			}
-			if zone := findOnlyZone(servingNodes); zone != "" {
+			if zone := s.findOnlyRoutedZoneLocked(shard, appliedRevision); zone != "" {
 				shardIDsByZone[zone] = append(shardIDsByZone[zone], strconv.Itoa(int(shard.key.ShardID)))
 			}
 		}

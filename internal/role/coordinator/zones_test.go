@@ -44,9 +44,26 @@ func TestStatusNamesWhatOneZoneHoldsUntilTheReplicasHaveMoved(t *testing.T) {
 				}
 			}
 		})
-		c.requireRoutableFor(time.Second)
 		c.stopNode("query-0")
 		c.stopNode("query-1")
 		c.requireRoutableFor(replicaLoadTime)
+	})
+}
+
+func TestStatusNamesAShardUntilEveryProxyHasItsRouteOutsideTheZone(t *testing.T) {
+	runSimulation(t, Config{ReplicaCount: 2}, func(c *testCluster) {
+		c.zones = map[string]string{"query-0": "east", "query-1": "west"}
+		c.startNodes(1, 1)
+		c.createCollection("items", 1)
+		c.runLocked(func() { c.nodes["proxy-1"].paused = true })
+		c.startNode("query-1", 1, node.CapabilityQuery)
+		c.waitUntil("proxy-0 has both replicas", func() bool {
+			return len(c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()[0].GetAddresses()) == 2
+		})
+		expected := []string{"east has every serving replica of these shards of items: 0"}
+		require.Equal(c, expected, c.getStatus().GetZoneRisks())
+		c.runLocked(func() { c.nodes["proxy-1"].paused = false })
+		time.Sleep(time.Second)
+		require.Empty(c, c.getStatus().GetZoneRisks())
 	})
 }
