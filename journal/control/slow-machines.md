@@ -18,6 +18,16 @@ A proxy obeys only while it has a stream to the leader: nobody else would notice
 **Result.** One run of `slow` with 300,000 rows and 500 searches/s, on a busy host. The proxy and the log owner were ejected within 3 s of their delays. The log owner's delay took the p99 to 106 ms for one 2 s sample.
 The worst window from 10 s after a fault had 18.5 ms, beside a baseline p99 of 19.3 ms.
 
+### Several noisy machines
+
+In the second run with 101 million rows, three of four proxies had delays of a few seconds, and the leader ejected one of them over 100 times in 7 minutes. Each of the three stayed a candidate for 30 s after a delay,
+and each pass gave the only ejection to the candidate with the highest latency at that moment, even to one of 4 ms.
+
+An ejection now moves only to a node that is slow itself while the ejected one is not, or is 4 times slower. And once another node has recovered within the last 30 s, a node must stay slow for 5 s more: such short delays end before its clients have moved.
+In a simulation of three nodes with delays of 1 to 5 s every 4 to 12 s, 10 seeds had 284 to 344 ejections in 10 minutes before, and one each afterwards. The two parts were not measured separately, nor on separate machines.
+
+**Cost.** Among noisy peers, a lasting delay is ejected after 7 s instead of 2 s. It takes longer if most peers are delayed meanwhile, since the node is then no outlier: over 10 s in at least one of those seeds, and under 20 s in all.
+
 ## A slow query node in a restart
 
 With 101 million rows on separate machines, a restart failed 24,620 searches. One node had 1.9 of its 8 cores stolen, and used 3.2 cores for 27% of its shard's traffic, while its peer used 3.4 for the rest.

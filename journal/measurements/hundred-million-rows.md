@@ -79,12 +79,12 @@ of at least 0.960. The hypervisor withheld 4 to 6 of the client's 8 cores throug
 | From the signal until `finalize` was accepted | 87 s | 35 s |
 | Conversion stage | 262 s | 337 s |
 
-The restart improved, but the run does not show that it fails no search. It found four more problems, none of them fixed:
+The restart improved, but the run does not show that it fails no search. It found four more problems:
 
 - **The start of the traffic overloads the cluster.** Before audits have lowered the effort from 8, query nodes used 6 to 7.7 of their 8 cores, against 2 to 3 later. For 22 s almost no search was answered in time, although the nodes were
   nearly idle after 12 s. The starved client probably prolonged that; the logs cannot separate the two.
 - **A training has no hedge.** The last one began on a machine that lost 3.7 of 6 cores, and was still reading its sample after 2 minutes. We killed that index node, and another finished it in about 2 minutes.
 - **A load still rewrites each row more than twice.** The load was recognized as one, but the last training came after the splits, and rewrote every row again.
-- **Ejection alternates among proxies on a noisy network.** The leader ejected a proxy 15 times in the first minute, three of the four in turn.
+- **Ejection alternates among proxies on a noisy network.** The leader ejected a proxy 15 times in the first minute, three of the four in turn. [The rule has changed since](../control/slow-machines.md#several-noisy-machines).
 
 Next time, check the client's stolen cores before the traffic starts, and replace that machine.

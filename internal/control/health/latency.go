@@ -16,6 +16,9 @@ const (
 	slowMargin = 20 * time.Millisecond
 	// EjectionDuration is how long a node stays ejected after it was last slow. Without its work it may only look fast.
 	EjectionDuration = 30 * time.Second
+	// minNoisySlowDuration is how long a node must stay slow if a peer has recovered within EjectionDuration. Short
+	// delays of several nodes are noise, and end before a handover would.
+	minNoisySlowDuration = 5 * time.Second
 )
 
 // Latency has the latest round-trip times from the leader to one process, and decides whether that is ejected.
@@ -23,9 +26,10 @@ type Latency struct {
 	samples     [latencySampleCount]time.Duration
 	sampleCount int
 	isProbing   bool
-	// slowTime is when the process was last slow.
-	slowTime  time.Time
-	isEjected bool
+	// slowStartTime is zero unless the process is slow. recoveryTime is when it last stopped being slow.
+	slowStartTime, recoveryTime time.Time
+	// ejectionTime is when the ejection was last renewed, and zero without one.
+	ejectionTime time.Time
 }
 
 // BeginProbe reports whether no probe is running. The caller must then pass the result of one to RecordProbe.
@@ -56,10 +60,34 @@ func (l *Latency) GetLatency() time.Duration {
 }
 
 // IsEjected reports whether the node should hand its clients or logs to its peers.
-func (l *Latency) IsEjected() bool { return l.isEjected }
+func (l *Latency) IsEjected() bool { return !l.ejectionTime.IsZero() }
 
 // Readmit ends the ejection of a node that is no longer passed to EjectSlowNodes.
-func (l *Latency) Readmit() { l.isEjected = false }
+func (l *Latency) Readmit() { l.ejectionTime, l.slowStartTime = time.Time{}, time.Time{} }
+
+func (l *Latency) recordComparison(isSlow bool, now time.Time) {
+	switch wasSlow := !l.slowStartTime.IsZero(); {
+	case isSlow && !wasSlow:
+		l.slowStartTime = now
+	case !isSlow && wasSlow:
+		l.slowStartTime, l.recoveryTime = time.Time{}, now
+	}
+}
+
+func (l *Latency) countRecentRecoveries(now time.Time) int {
+	if now.Sub(l.recoveryTime) < EjectionDuration {
+		return 1
+	}
+	return 0
+}
+
+// getEjectionRank lets an ejected node stay ejected unless another one is slowFactor times slower.
+func (l *Latency) getEjectionRank() time.Duration {
+	if l.IsEjected() {
+		return slowFactor * l.GetLatency()
+	}
+	return l.GetLatency()
+}
 
 // EjectSlowNodes ejects the slowest of peers, which are the running nodes of one role.
 //
@@ -68,18 +96,35 @@ func EjectSlowNodes(peers []*Latency, now time.Time) {
 	measured := slices.DeleteFunc(slices.Clone(peers), func(peer *Latency) bool {
 		return peer.sampleCount < latencySampleCount
 	})
-	slices.SortStableFunc(measured, func(left, right *Latency) int {
+	if len(measured) == 0 {
+		return
+	}
+	slices.SortFunc(measured, func(left, right *Latency) int {
 		return cmp.Compare(right.GetLatency(), left.GetLatency())
 	})
-	remainingCount := max((len(peers)-1)/2, min(len(peers)-1, 1))
+	// Of two middle values this is the lower one, so it is never that of a slow node.
+	median := measured[len(measured)/2].GetLatency()
+	recoveredCount := 0
 	for _, peer := range measured {
-		// Of two middle values this is the lower one, so it is never that of a slow node.
-		median := measured[len(measured)/2].GetLatency()
-		if peer.GetLatency() > max(slowFactor*median, median+slowMargin) {
-			peer.slowTime = now
+		peer.recordComparison(peer.GetLatency() > max(slowFactor*median, median+slowMargin), now)
+		recoveredCount += peer.countRecentRecoveries(now)
+	}
+	slices.SortStableFunc(measured, func(left, right *Latency) int {
+		return cmp.Compare(right.getEjectionRank(), left.getEjectionRank())
+	})
+	for _, peer := range measured {
+		isNoisy := recoveredCount > peer.countRecentRecoveries(now)
+		if !peer.slowStartTime.IsZero() && (!isNoisy || now.Sub(peer.slowStartTime) >= minNoisySlowDuration) {
+			peer.ejectionTime = now
 		}
-		if peer.isEjected = remainingCount > 0 && now.Sub(peer.slowTime) < EjectionDuration; peer.isEjected {
-			remainingCount--
+	}
+	slices.SortStableFunc(measured, func(left, right *Latency) int {
+		return right.ejectionTime.Compare(left.ejectionTime)
+	})
+	maxEjectedCount := max((len(peers)-1)/2, min(len(peers)-1, 1))
+	for index, peer := range measured {
+		if index >= maxEjectedCount || now.Sub(peer.ejectionTime) >= EjectionDuration {
+			peer.ejectionTime = time.Time{}
 		}
 	}
 }
