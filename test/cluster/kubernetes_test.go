@@ -9,10 +9,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/certificates"
@@ -157,6 +159,28 @@ func (k *kubernetesTest) applyChart(generation uint32, extraArguments ...string)
 		arguments = append(arguments, "--set", value)
 	}
 	k.runProgram("helm", append(arguments, extraArguments...)...)
+	k.requireValidStatefulSets(generation)
+}
+
+// requireValidStatefulSets checks that the chart has the roles of generation, each with an address for IPv4 and IPv6.
+func (k *kubernetesTest) requireValidStatefulSets(generation uint32) {
+	usage := k.runProgram(filepath.Join(binDirectory, serverNames[generation]), "--help")
+	selector := fmt.Sprintf("--selector=segue.io/generation=%d", generation)
+	statefulSets := gjson.Get(k.runProgram("kubectl", "get", "statefulsets", selector, "--output=json"), "items").
+		Array()
+	require.Len(k.t, statefulSets, 5, "generation %d", generation)
+	for _, statefulSet := range statefulSets {
+		container := statefulSet.Get("spec.template.spec.containers.0")
+		role := container.Get("args.0").Str
+		require.Contains(k.t, usage, "\n  "+role+" ")
+		require.Equal(k.t, role, statefulSet.Get(`metadata.labels.app\.kubernetes\.io/component`).Str)
+		address := container.Get(`env.#(name=="SEGUE_ADVERTISE_ADDRESS").value`).Str
+		for _, podIP := range []string{"127.0.0.1", "::1"} {
+			host, _, err := net.SplitHostPort(strings.ReplaceAll(address, "$(POD_IP)", podIP))
+			require.NoError(k.t, err)
+			require.Equal(k.t, podIP, host)
+		}
+	}
 }
 
 func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) {
