@@ -87,6 +87,30 @@ No known shape makes audits raise an effort on a cluster, so only the seeded tes
 Each audit had the weight of the searches since the previous one. That number follows the previous audit's cost, so a few audits had most of the weight. A cluster at a recall of 0.980 reported 0.996 for 30 s,
 and a new leader once reported 0.880 at 0.974. The searches now weight only the mean of each class and effort. The decisions never used these weights.
 
+## Refutations by chance
+
+**Problem.** A quiet run of `headline` on 5ea03d12 had a p99 of 6 ms, except from 72 to 110 s. The query nodes then used 12 to 15 cores instead of 8, and one burst saturated the host: a worst window of 44 ms.
+a3fa6a5 used up to 11 cores in those seconds of the same seed. We first blamed the conversion. That run recorded no effort, so the cause below is an inference; `bench` now records it.
+
+A trace of the same seed at a third of the rate had 1,089 unfiltered audits, with a mean loss of 0.030 at effort 5, and about 0.035 while the hot region was in those seconds. We replayed its losses, weighted to several means,
+through the controller at the full rate: 100 runs of 200 s per cell.
+
+| Threshold of a refutation | Runs that raise the effort at a loss of 0.030, 0.035, 0.040 | Their time above effort 5 at 0.040 | Served loss if effort 5 loses 0.05, 0.06 | Searches until a raise at a loss of 0.1, 0.15 |
+| --- | --- | --- | --- | --- |
+| 3, that of a proof | 13%, 36%, 85% | 23% | 0.033, 0.038 | 5,389, 3,166 |
+| 4.5 | 0%, 3%, 15% | 3% | 0.036, 0.039 | 6,047, 3,561 |
+| **6** | 0%, 0%, 0% | 0% | 0.040, 0.039 | 6,695, 3,956 |
+| 6, with urgent audits only from 3 instead of 1.5 | 0%, 0%, 0% | 0% | 0.041, 0.040 | 10,139, 6,140 |
+
+Twice the evidence delays a true refutation by only a quarter, because all further audits are urgent ones. The mistake was to give a test that restarts for ever the threshold of a single test. Its rate of errors was even computed above, and judged harmless.
+
+## The first proof
+
+In that trace, a new class kept effort 8 for 3 s, although the 100 audits that ended it cost under 2 CPU seconds. With a budget of 1/8, each second of audits buys 8 s of searches at 2.6 times their later cost.
+A class without any decision now gets 1/2 for its first 512 audits at a proxy. In `TestFirstProofTakesFewSearchesAndItsBudgetEnds`, 160 audits then take under 1,500 searches, against 5,120 by the former budget.
+
+Rejected: to keep the effort across a new codebook. A proof on a collection's first thousand rows would then hold for its first hundred million.
+
 ## The resulting rules
 
 ### An audit
@@ -105,7 +129,7 @@ An effort may have a mean loss of 0.045, which leaves 0.005 for the rows that th
 | Decision | Evidence | Typical number of audits |
 | --- | --- | --- |
 | Proof: the effort may be used | 95% confidence, for any distribution of the losses | 69 without a loss, 160 at a loss of 0.025, 400 at 0.035 |
-| Refutation: the class moves to the next effort | Recent losses, which earlier audits do not dilute | 20 at a loss of 0.1, 6 at 0.2 |
+| Refutation: the class moves to the next effort | Recent losses, which earlier audits do not dilute | 40 at a loss of 0.1, 13 at 0.2 |
 
 Efforts from 8 up need no proof until they are refuted. Only a *busy* class, with 20 searches per second at a proxy, can earn a lower one.
 
@@ -122,4 +146,5 @@ Query node time excludes the time in queues, so a backlog does not slow the audi
 | --- | --- | --- |
 | Busy, and settled | 2% of the time of its searches | The same above effort 5, otherwise none |
 | Busy, and in doubt or within 512 audits of a change that left it above effort 5 | 12.5% of that time | The same, because a lower effort can end the queue |
+| Busy, and without a decision, for its first 512 audits | 50% of that time | The same |
 | All others together | 2% of a core per proxy, after a first 0.5 s | None |

@@ -42,6 +42,8 @@ type Sample struct {
 	UnreferencedBytes    uint64            `json:"unreferenced_bytes"`
 	BudgetBytesPerSecond uint64            `json:"budget_bytes_per_second"`
 	RunningTaskCount     uint32            `json:"running_task_count"`
+	// MeanEffort is the highest among the collections.
+	MeanEffort float64 `json:"mean_effort"`
 
 	// The following are present only for a local cluster. Roles include the services and "bench".
 	CoresByRole         map[string]float64 `json:"cores_by_role"`
@@ -124,6 +126,9 @@ func (s *Sample) setStatus(status *seguepb.ClusterStatus) {
 		if node.GetReady() {
 			s.NodesByGeneration[node.GetRegistration().GetGeneration()]++
 		}
+	}
+	for _, measured := range status.GetRecalls() {
+		s.MeanEffort = max(s.MeanEffort, measured.GetMeanEffort())
 	}
 	for _, count := range storage.GetSegmentCounts() {
 		s.SegmentCount += count

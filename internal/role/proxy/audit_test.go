@@ -44,7 +44,7 @@ func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
 	require.Zero(t, r.router.table.Load().byID[1].latencies[heavyRead].estimate.Load())
 
 	require.Eventually(t, func() bool {
-		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, false, readClock())
+		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
 		return isGranted
 	}, testTimeout, time.Millisecond, "the grant prevents further audits")
 	r.auditor.applyCalibration(&seguepb.EffortCalibration{
@@ -82,11 +82,11 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: test.effort, IsSettled: test.isSettled}},
 		}, readClock())
 		if test.isBusy {
-			r.auditor.findAccount(classID).AddSearch(1000, time.Second, test.isSettled)
+			r.auditor.findAccount(classID).AddSearch(1000, time.Second, r.auditor.findClass(classID))
 		}
 		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
 		search.selectCalibratedEffort()
-		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, false, readClock())
+		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
 		require.Equal(t, test.isAudited, !isIdle, name)
 	}
 }

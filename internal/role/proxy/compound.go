@@ -116,7 +116,7 @@ func (r *read) prepareSubSearches(ctx context.Context) {
 func (p *compoundPlan) recordSearchTimes(nodeTime time.Duration) {
 	for index := range p.searches {
 		if sub := &p.searches[index]; sub.account != nil {
-			sub.account.AddSearch(p.queryCount, nodeTime/time.Duration(len(p.searches)), sub.isSettled)
+			sub.account.AddSearch(p.queryCount, nodeTime/time.Duration(len(p.searches)), sub.classEffort)
 		}
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 func TestAuditsStayWithinTheirBudget(t *testing.T) {
@@ -25,12 +28,16 @@ func TestAuditsStayWithinTheirBudget(t *testing.T) {
 			if now%TickInterval == 0 {
 				account.Tick()
 			}
-			if grant, isGranted := budget.TryAcquire(&account, test.isSettled, now); isGranted {
+			if grant, isGranted := budget.TryAcquire(
+				&account,
+				&seguepb.ClassEffort{IsSettled: test.isSettled},
+				now,
+			); isGranted {
 				require.True(t, grant.IsBusy == test.isBusy || now < TickInterval, name)
 				usedTime += auditTime
 				budget.Release(grant, auditTime, now)
 			}
-			account.AddSearch(1, searchTime, test.isSettled)
+			account.AddSearch(1, searchTime, &seguepb.ClassEffort{IsSettled: test.isSettled})
 		}
 		require.InDelta(t, test.expectedCores*duration.Seconds(), usedTime.Seconds(), 2*maxSharedCredit.Seconds(), name)
 	}
@@ -49,11 +56,11 @@ func TestSlowAuditsOfAnUnsettledClassUseTheirBudget(t *testing.T) {
 			budget.Release(grant, auditTime, now)
 			auditCount++
 		}
-		if grant, isGranted := budget.TryAcquire(&account, false, now); isGranted {
+		if grant, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, now); isGranted {
 			grantsByEndTime[now+auditLatency] = grant
 		}
 		require.LessOrEqual(t, len(grantsByEndTime), maxUrgentAudits)
-		account.AddSearch(1, searchTime, false)
+		account.AddSearch(1, searchTime, &seguepb.ClassEffort{})
 	}
 	require.InEpsilon(t, float64(searchCount*searchTime/urgentDivisor/auditTime), auditCount, 0.25)
 }
@@ -61,13 +68,36 @@ func TestSlowAuditsOfAnUnsettledClassUseTheirBudget(t *testing.T) {
 func TestOneOrdinaryAuditRunsAtATimeAndRepresentsTheSearchesSinceTheLast(t *testing.T) {
 	var budget Budget
 	var account Account
-	first, isGranted := budget.TryAcquire(&account, false, 0)
+	first, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
 	require.True(t, isGranted)
-	account.AddSearch(3, time.Millisecond, false)
-	_, isGranted = budget.TryAcquire(&account, false, 0)
+	account.AddSearch(3, time.Millisecond, nil)
+	_, isGranted = budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
 	require.False(t, isGranted)
 	budget.Release(first, time.Millisecond, 0)
-	second, isGranted := budget.TryAcquire(&account, false, 0)
+	second, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
 	require.True(t, isGranted)
 	require.EqualValues(t, 3, second.SearchCount)
+}
+
+func TestFirstProofTakesFewSearchesAndItsBudgetEnds(t *testing.T) {
+	const searchTime, auditTime = 3 * time.Millisecond, 12 * time.Millisecond
+	var budget Budget
+	var account Account
+	countAudits := func(searchCount int) (auditCount int) {
+		for range searchCount {
+			if grant, isGranted := budget.TryAcquire(&account, nil, 0); isGranted {
+				_, err := grant.GetReferences().MeasureLosses(ivf.DefaultEffort, func(ivf.Effort) ([]Hit, error) {
+					return nil, nil
+				})
+				require.NoError(t, err)
+				budget.Release(grant, auditTime, 0)
+				auditCount++
+			}
+			account.AddSearch(1, searchTime, nil)
+		}
+		return auditCount
+	}
+	require.GreaterOrEqual(t, countAudits(1500), 160, "160 audits prove an effort whose loss is 0.025")
+	countAudits(5000)
+	require.InDelta(t, float64(10_000*searchTime/urgentDivisor/auditTime), countAudits(10_000), 2)
 }

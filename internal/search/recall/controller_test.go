@@ -77,6 +77,17 @@ func TestEasyQueriesEarnTheLowestEffortAndKeepIt(t *testing.T) {
 	}
 }
 
+// Half an hour of the headline scenario has this many audits, and its hardest minutes have this loss.
+func TestSufficientEffortNearTheLimitIsNotRefutedByChance(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(seed)
+		s.runAudits(100, makeWorkload(0))
+		version := s.GetCalibration().GetVersion()
+		s.runAudits(20_000, makeWorkload(0.033))
+		require.Equal(t, version, s.GetCalibration().GetVersion(), "seed %d", seed)
+	}
+}
+
 func TestProofOfAnInsufficientEffortIsRarerThanErrorProbability(t *testing.T) {
 	loseAllOrNothing := func(random *rand.Rand) (losses [ivf.MaxEffort + 1]float32) {
 		if random.Float64() < 1-Target {

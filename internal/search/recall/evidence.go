@@ -18,8 +18,14 @@ const (
 	doubtWeight = maxLoss / (2*maxLoss*(1-2*maxLoss)/MinHitCount + maxLoss*maxLoss)
 )
 
-// decisionThreshold is the evidence that proves or refutes an effort.
-var decisionThreshold = -math.Log(errorProbability)
+var (
+	// decisionThreshold is the evidence that proves an effort, or ends an attempt to prove it.
+	decisionThreshold = -math.Log(errorProbability)
+	// refutationThreshold is the doubt that ends the use of an effort. That test restarts without end, so it errs at some
+	// time for any threshold, and each error costs a new proof. An effort is in doubt long before, so the additional
+	// audits are urgent ones.
+	refutationThreshold = 2 * decisionThreshold
+)
 
 // evidence holds two sequential tests of whether the mean loss of one effort is at most maxLoss. Each is the logarithm
 // of a product whose factors have an expectation of at most 1 while its hypothesis is false. So Ville's inequality
@@ -37,10 +43,11 @@ func (e *evidence) addLoss(loss float64, canProve bool) {
 		e.support += math.Log1p(maxLoss - loss)
 		e.isAccepted = e.support >= decisionThreshold
 	}
-	if e.doubt = max(e.doubt+math.Log1p(doubtWeight*(loss-maxLoss)), 0); e.doubt >= decisionThreshold {
+	e.doubt = max(e.doubt+math.Log1p(doubtWeight*(loss-maxLoss)), 0)
+	if e.doubt >= refutationThreshold || e.doubt >= decisionThreshold && !e.isAccepted {
 		*e = evidence{}
 	}
 }
 
-// isInDoubt reports whether half of a refutation exists.
+// isInDoubt reports whether the recent losses call for urgent audits.
 func (e *evidence) isInDoubt() bool { return e.doubt >= decisionThreshold/2 }
