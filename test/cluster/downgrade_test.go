@@ -112,6 +112,9 @@ func TestDowngradeIsReversedAndThenRepeatedByAnotherLeader(t *testing.T) {
 
 func TestDowngradeIsCancelledByANodeOfAPreviousRelease(t *testing.T) {
 	directory := getPreviousDirectory(t)
+	if hasDowngrade(directory) {
+		t.Skip("the release continues a downgrade")
+	}
 	r := startDowngradeTest(t)
 	require.NoError(t, r.admin.CreateSnapshot(r.ctx, "blocker", "items"))
 	_, err := r.requestDowngrade(false)
