@@ -41,3 +41,46 @@ replaced a fixed wait of 100 ms.
 
 The coordinator updates the proxies before the barrier. In the other order, every write in that interval would be refused once,
 and one that spans logs could be accepted by only some of them.
+
+## The resulting rules
+
+### Late and repeated calls
+
+A gRPC call that its client has abandoned is never applied after a later call on the same collection, alias or snapshot name. The proxy gets a token from the leader,
+confirms with a PING that the client still waits, and sends the call with that token. A later call on the name, or a new leader, invalidates it.
+
+The proxy repeats an attempt that a failover has interrupted. A repeated drop never removes a collection that has got the name since. If another call may have
+undone the attempt, the result is `DEADLINE_EXCEEDED` with `outcome unknown`: read the state, and decide again.
+
+An SDK or `seguectl` resends a call if its connection breaks. That resend never undoes a later change, also through another proxy or after a change of leader:
+the leader stores each gRPC call in `call-history` before its effect, and keeps it until the response has reached the client, for at most 10 minutes.
+
+| A call that equals a stored one | Result |
+| --- | --- |
+| Its effect is present, or nothing else has changed its name since | It is answered as usual. |
+| Another change has followed, or its name now has another collection | It changes nothing, and reports an unknown outcome. Read the state, and repeat the call if you still need it. |
+
+pymilvus and Java do not mark their resends. So after a client has lost a response, or has canceled a call or exited during it, an equal new call can get that error, once on each connection.
+A timeout has no such effect: the proxy ends a write or a catalog call 100 ms plus 2% before its client's timeout, but at most 10% before it, so that the client acknowledges the response.
+A balancer that terminates HTTP/2 confirms the delivery in place of its client. Behind one, pymilvus, Java and Go need an `idempotency-key`; Node and `seguectl` do not.
+
+An abandoned release can follow a load that succeeded without the leader. A REST call is refused if its client has closed the connection, or if it has stalled for 400 ms and
+another call on its name or a new leader has come since; on a spare connection it is redirected.
+
+### Cached schemas
+
+The SDKs cache a schema by name, and some of their requests do not say which one they used. After a name or alias has passed to a collection with another schema,
+these requests get status 109:
+
+| Request | What happens next |
+| --- | --- |
+| A gRPC delete or query with the filter `KEY in [...]`, where `KEY` was only the earlier primary key. `delete` and `get` by `ids` send it. | Restart the client. If you mean that filter, put it in parentheses. |
+| A row-based write of the Go client that omits an added field that is nullable, dynamic or has a default, if the client connected before the change or has `DisableConn` | The client reloads the schema and repeats the write by itself. That succeeds if its rows have the field. To omit the field on purpose, create a new client or use a column-based write. |
+
+An alias change that adds no further field keeps a Go client's omissions valid. After a rename, a restore or a creation, each field that any
+earlier collection of the name lacked counts as added again. A Go client that connected to d58eb88 counts as connected before every change.
+
+A Go write with a value for a removed field gets status 1100 until its client restarts, unless such a reload keeps that value as a dynamic key.
+
+The leader remembers the key and field names of the last 1 MiB of purges, renames and alias changes, which is several thousand. Go's `UseDatabase`
+connects again, so do not call it while that client writes. Restart the clients after you restore the whole bucket from a backup.

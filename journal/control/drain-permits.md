@@ -59,3 +59,28 @@ without. They now wait until those copies are dropped.
 
 With one shard per node at 50%, no node can take a copy, and the restart still reaches 100% in two waves. Restarting one node at a time
 was rejected for that case: every search visits every shard, so it would be as slow, for six times as long.
+
+## The resulting rules
+
+SIGTERM or `seguectl node drain` requests a permit. The coordinator grants as many at once as these rules allow:
+
+- At most a quarter of a shard's replicas, or one, restart at a time, and one keeps serving. While none serves, every loaded one stays.
+- No proxy loses its only connection to the replicas of a shard. Log nodes and serving query nodes wait until each proxy in etcd has reported to the current leader.
+- At most a quarter of the proxies, or one, restart at a time. One that reaches fewer shards or logs than another counts as restarting.
+- Every capability keeps a ready node without a fault.
+- The remaining query nodes have the capacity, or `--restart-timeout` has passed.
+- etcd and the bucket have just accepted a write, so that the node can start again.
+
+`seguectl status` names the rule that blocks a node. Before the node may stop, its logs move and the proxies stop routing to it; each of those waits ends after 5 s.
+
+- A log node that was drained by `seguectl` and still runs takes the logs again while no other one works. It keeps them for 10 minutes after a running owner has failed, unless it stops.
+- Such a query node serves every shard while no other one runs, and keeps its replicas until another serves them.
+- A permit belongs to one process. The next process with that ID starts without one.
+- A restart moves no data, unless a shard needs a temporary copy. The node keeps its replicas for `--restart-timeout` (2 minutes) after its permit, and it
+  counts as missing until it serves them again. After the timeout they are loaded elsewhere. To remove a node,
+  decommission it.
+- With one replica, the shard is first loaded on another node, and that copy is dropped after the restart. Up to half
+  of the query nodes restart at a time, so the others need room for twice their usual data.
+- The only node of a capability never gets a permit. Start a second one, or accept the outage: a second SIGTERM or a
+  SIGINT stops a node at once. A `standalone` node needs a permit only if other nodes with its capabilities run at its SIGTERM.
+- `seguectl node drain --cancel ID` returns a drained node to service, unless it has received SIGTERM.

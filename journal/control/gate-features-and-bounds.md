@@ -62,3 +62,9 @@ count. A standalone process is exempt, since it keeps the default of 2 and can h
 `segue-gen1` shares this tree's code, so a change of the index encoding affects both sides of every other test. With one
 constant of the rotation changed, `make test-cross-version` fails in its first mixed stage. Unchanged, its lowest recall in any
 stage was 0.990.
+
+## Why `finalize` cannot miss an old node
+
+`finalize` stores `proposed`, then lists the nodes in etcd, then stores `armed`. A node registers in etcd and then
+reads the gate. So either the coordinator sees an old node, or the old node sees the proposal and cancels it. An old
+node that was paused or cut off reads the gate when it returns, and exits if the gate is committed.

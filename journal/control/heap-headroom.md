@@ -29,3 +29,22 @@ It is kept as one mechanism for all roles that has the ballast's gain without it
 In the [load of 101 million rows](../measurements/hundred-million-rows.md), a query node with 15 million rows had 1.9 GB of live heap, a goal of 4.1 GB, and
 5.8 GB of anonymous memory. Nine tenths of the live bytes were codes, copied columns and scalar indexes, which have no pointers. So above 512 MiB, garbage is now limited to
 512 MiB or a quarter of the live bytes. The gain and the cost of the more frequent collections were not measured at that size.
+
+## The resulting limits of a query node
+
+A node's memory limit is the lowest of its machine's memory, its control group's limit and `RLIMIT_DATA`. The heap's limit is 96 MiB less.
+To share a Linux machine without control groups, set `SEGUE_MEMORY_LIMIT_FILE` to a file that holds a lower limit in bytes. The node reads it each second; the kernel does not enforce it.
+`RLIMIT_DATA` also counts the free parts of a fragmented heap. Under it, garbage, indexes and unflushed rows leave a quarter of the heap's limit to them; loads do not, so it can still end a node whose loads often wait.
+An import has passed at an `RLIMIT_DATA` of 600 MiB, and can end a node at 300 MiB.
+The node's log and `seguectl status` show a load or a write that waits for memory. Raise the limit, add a query node, or drop a collection.
+
+| Use | Limit | At the limit |
+| --- | --- | --- |
+| Results above 128 KiB, until they are sent | 256 MiB, and 128 MiB for one proxy | Further large reads wait, until their deadline. |
+| Unflushed rows, with their vector indexes | A quarter of the memory limit above 384 MiB, and at least 32 MiB | At three quarters of it, the node requests flushes of its largest collections, enough to return to half. Above it, each replica with more than an equal share requests a flush and counts as lagging, so that writes are refused. It still applies the accepted ones while the heap has room. |
+| Growth or copy of a shard's unflushed strings, JSON and arrays, above 16 MiB | Under `RLIMIT_DATA`, 1.5 times the new size and 64 MiB must be unmapped, or the heap must have room for five times that size. | A write waits for a flush, and further writes are refused. A load is repeated. |
+| A load of a manifest | The heap may reach 90% of its limit. | The node drops its node indexes, and the load is repeated. The replica serves its earlier manifest and the log meanwhile, up to the limit of unflushed rows. A load copies the rows that stay unflushed. A first load needs 12 bytes per row; until it fits, the replica serves nothing. It applies tombstones that do not fit at once in up to 64 passes. |
+| Node indexes | The heap may reach 40% of its limit. | They are omitted, and tried again every 30 s. Reads are slower, and approximate results can differ between replicas. |
+| Log records that wait for replicas | A sixteenth of the memory limit above 192 MiB, within 12 and 512 MiB, each for pushes in transit, pushed records, reads from the bucket, and reads from the owners. A read has at least the shard's records of one chunk. Above 4 MiB, an owner sends them in parts. | The records are read later. |
+| Resident data | Half of the heap's limit, and three quarters of it together with the heap and its garbage. The machine and each control group of the node keep 12% free, plus what their other processes use, up to 4 GiB. Copying needs 8% more. | The node drops copies, before any load or index is refused. Reads of the rest verify their blocks, and are slower. |
+| Files that the cache disk cannot hold | Half of the memory limit | The replica loads no further file, reports the error, and retries. |

@@ -53,3 +53,38 @@ that keeps a proxy's first directive below the 1 GiB of a message, so it stays f
 and the one run that replaces them 56 s. The rollback test first waited for a purged collection's whole prefix, and timed out in 2 of 6 runs: the collection with the highest ID keeps its record.
 Each of the three refusals was removed in turn, and its test then failed for both releases. At a load average of 270, the rolling restart failed once in both generations:
 a search got EOF while a proxy of d58eb88 stopped. That was not analysed further; the run before and the run after it passed.
+
+## The resulting rules
+
+### Refused releases
+
+| Case | Result |
+| --- | --- |
+| A node of this release starts while an old one runs | It exits with status 78, and names the old node. While that node is registered and does not answer, it waits. |
+| An old node starts later | The leader logs an error, and gives it no work. A proxy opens no public port. A node of a3fa6a5 exits with status 78; one of fe14de3 stays unready until you stop it. It blocks no restart, unless a coordinator of d58eb88 is registered. |
+| An old coordinator is elected, because no other one runs | No node of this release follows it or sends it a call, so the cluster works as without a leader. The next coordinator of this release deposes it. |
+
+The cluster cannot stop an old binary from using its own credentials. Until it is deposed, an old coordinator can trim logs, collect garbage, and lead other old
+nodes and those of d58eb88. A leader of d58eb88 admits old nodes. So remove the old binaries from your hosts and manifests.
+
+### Beside d58eb88
+
+A node of d58eb88 keeps its own faults until it restarts. The fixes in the changelog hold once every node has restarted, and end with a rollback.
+
+| While this runs d58eb88 | Limit |
+| --- | --- |
+| A proxy | A Go write from a cached schema can store null in an added field. A Go client that has connected to it cannot omit such a field on a newer proxy. The Java SDK can return null for a write that lacks request memory. |
+| The leader | After it has moved a name to a collection with added fields, newer proxies refuse every row-based Go write that omits one. |
+| A proxy or the leader | A resent catalog call can undo a later change. |
+| A proxy or a query node | Its approximate searches find other rows, so pages by `offset` can repeat or skip one. Searches on its shards get no recall audits. |
+| Any node | A new etcd takes over without waiting for the log owners, and a start accepts more copies of the bucket. |
+| The leader or a log owner | A keyed resend can apply twice if its chunk or request archive is lost or corrupt at a takeover. |
+| A proxy or a log owner | Its writes get no marker. Their keys can be used for other rows, and their resends follow a name that has moved to another schema. Change schemas before or after the restart. |
+| A log owner | When it hands a log over, gRPC writes wait until the successor has read the request IDs from the bucket. |
+| A proxy, or every replica of a shard | Grouped and hybrid searches are refused, as they are by cb30d00. Start using them after the restart. |
+| The leader | The proxies can search with different efforts. |
+| A proxy | It ranks Node's search iterators in float32. Their pages have whole groups of equal scores, so a `limit` that ends in such a group drops it. |
+| A proxy, after a rollback | A search iterator of Node whose last page ended within a group of equal scores cannot continue there. The SDK logs the error, and ends the iteration **without an exception**. Start Node's iterators again after a rollback. |
+| A proxy | It ranks in float32 if pymilvus's `Collection.search_iterator` or Java's `searchIterator` has its own `guarantee_timestamp`. When such an iterator moves between the releases, it can repeat or skip a row whose score differs from the cursor only by rounding. Omit that parameter. |
+
+d58eb88 ignores the objects and fields that this release adds to the bucket.

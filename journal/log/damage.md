@@ -57,3 +57,53 @@ once, because that cannot be wrong and the cached copy may not last.
 
 A coordinator of the first release can create a manifest below the trim point, and advances it one step later. If it stops in between,
 its successor reports that shard. The collection is empty below the trim point, so the repair loses nothing.
+
+## The resulting rules
+
+### Remedies
+
+These need no operator:
+
+| Damage | Remedy |
+| --- | --- |
+| Any file that a query node has cached | That node uploads it again. |
+| An index or a codebook file | The affected segments are scanned exactly until they are indexed again. |
+| A trim point; the counter of automatic IDs | Rewritten from the flush sequences; from the clock. |
+| The cluster record is older than its shadow at an election | The new leader continues from the shadow. An armed gate becomes committed. |
+| The directory lacks a collection that has all its records | It appears in `seguectl collection list-dropped`, and is kept until `undrop` or `purge`. The next leader purges a creation that was never acknowledged and has no new row. |
+
+These need `repair --yes`:
+
+| Damage | Remedy | Loses |
+| --- | --- | --- |
+| The directory, a collection record or a manifest | Restored from the leader's memory or from its shadow | No row |
+| The cluster record | Restored from the leader's memory. An armed gate becomes committed. | No row; with an armed gate, the rollback to the old binaries |
+| A segment file | Written again if the untrimmed log gives an identical file. Otherwise the segment is removed, also from snapshots. | The rows of a removed segment |
+| A tombstone file | Computed from the untrimmed log and the segments, so that no key has two rows | Its deletes that the log no longer has: those rows can reappear |
+| A snapshot that a manifest has and the directory lacks, as after a crash during its creation | Listed if its shards cover every key, and otherwise released. It is kept unlisted if later splits leave their ranges ambiguous. | The partial snapshot |
+| The directory, without a copy | Created empty | Names and aliases, and each collection that has also lost its record or a manifest |
+| A manifest, without a recent copy | The shard continues at the trim point; a snapshot that the manifest lacks is dropped | The trimmed writes and deletes that it lacks |
+| A collection record, without a copy | None. Restore it, or drop and purge the collection. | |
+
+If a collection is newer than an empty or outdated directory and lacks its record or a manifest, the leader copies its objects to `quarantine/KEY-CHECKSUM` and then purges it.
+The copies lack the unflushed writes, and no command restores a collection from them. Until they are stored, no collection can be created; repeat a `repair` that times out.
+
+If the directory has allocated the ID of such a collection, its data files may also be those of an interrupted restore, or late uploads after a purge. They are copied to `quarantine/expiring/KEY-CHECKSUM` in the background,
+and that copy is deleted after `--drop-retention`. Move it elsewhere to keep it.
+
+A remedy that loses writes, here or in the log, first gives each affected collection a new random attribute `catalog.loss_mark`. While a log remembers an earlier write's
+idempotency key, its resend then writes nothing and reports an unknown outcome. Replay lost writes with new keys. A chunk without an intact index affects every collection of its log.
+
+### Shadows
+
+The leader copies the directory, each collection record and each manifest to `shadows/KEY` after each change, and the
+cluster record when it sees a change. A shadow shows that a record was rolled back, and is the source of its repair. A change of a name or a setting is
+acknowledged only after its shadow is stored. No chunk or file is deleted that the shadow of a manifest still needs.
+
+The leader's memory is a third copy. Before it hands over the leadership, it reads every shadow and replaces the lost ones. A leader that stops without a handover spends up to 5 s on that.
+
+If a leader has started on an outdated record and shadow, put the last version back. The leader accepts it unless it has changed that record since. Otherwise `repair`
+reports that the two have diverged, and how to keep either. It copies each record that it replaces to `quarantine/`.
+
+If the cluster record is lost while no coordinator leads, restore its last version, or copy `shadows/cluster` to `cluster`.
+Copy it only if `seguectl inspect` shows the same epoch in it as in `directory`: fe14de3 updated no shadow.

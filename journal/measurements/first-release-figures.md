@@ -906,3 +906,17 @@ A bare copy of the vectors ran at 9.5–18 GB/s.
 | Bytes per tombstone | 16 | 5.0 | 26.9 | 9.0 |
 | Encode, ms | 1.0 | 21 | 0.8 | 53 |
 | Decode, ms | 0.07 | 3.8 | 0.2 | 17 |
+
+## The command of VectorDBBench
+
+VectorDBBench 2.0.0 ran unmodified against the first release, with SIFT1M from local files:
+
+```console
+$ pip install vectordb-bench==2.0.0
+$ python test/clients/vectordbbench/make_dataset.py sift_base.fvecs sift_query.fvecs /tmp/sift
+$ bin/segue-dev up --dir /tmp/cluster
+$ vectordbbench milvusautoindex --uri http://127.0.0.1:19530 --case-type PerformanceCustomDataset \
+    --custom-case-name sift --custom-dataset-name sift --custom-dataset-dir /tmp/sift --custom-dataset-size 1000000 \
+    --custom-dataset-dim 128 --custom-dataset-metric-type L2 --custom-dataset-file-count 1 \
+    --num-concurrency 1,8 --concurrency-duration 10
+```

@@ -88,3 +88,19 @@ The restart improved, but the run does not show that it fails no search. It foun
 - **Ejection alternates among proxies on a noisy network.** The leader ejected a proxy 15 times in the first minute, three of the four in turn. [The rule has changed since](../control/slow-machines.md#several-noisy-machines).
 
 Next time, check the client's stolen cores before the traffic starts, and replace that machine.
+
+## Procedure on separate machines
+
+Start the services and the servers. All `bench` commands need the same `--seed` and rows.
+
+```sh
+rows="--endpoint HOST:PORT --seed 7 --rows 101000000 --timeout 1h"
+segue-dev bench $rows --load-part 1/4    # and 2/4 to 4/4, each on another machine
+segue-dev serve-echo --listen HOST:PORT                                   # on each query machine
+segue-dev serve-echo --listen HOST:PORT --backends HOST:PORT,... --fan-out 6    # on each proxy machine
+segue-dev bench $rows --reuse-load --recall-samples 150 --echo HOST:PORT,... --watch-upgrade
+```
+
+`--reuse-load` refuses rows that lack a part or that a run has changed, so only runs with `--write-rate 0` can be repeated. It keeps the collections.
+`--echo` names the echo servers of the proxy machines. Each answers after `--fan-out` query machines have, which gives the latency of a search that does no work.
+`bench` does not measure the CPU time of remote servers; read `process_cpu_seconds_total` from their metrics.

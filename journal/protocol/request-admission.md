@@ -37,3 +37,32 @@ cluster with one collection or fail with several stalled ones. A collection may 
 
 The public port now has its own gRPC server ([public-transport.md](public-transport.md)), which admits a message by its prefix without any
 internal type of grpc-go. It discards the data of a refused stream instead of buffering its window.
+
+## The resulting limits
+
+| Item | Limit |
+| --- | --- |
+| Request | 64 MiB |
+| Rows in a write | 1,048,576, and 127 MiB as log records |
+| `offset + limit`; query vectors in a search | 16,384 each |
+| Rows in a result | 1,048,576, and 100 MiB unless it is one row. A search counts as `nq * (offset + limit)` rows. An array counts as its JSON text, and a search iterator's page counts its whole dynamic field. |
+| Dimension | 32,768 |
+| VarChar; JSON value; array | 65,535 bytes; 64 KiB; 4,096 elements |
+| Name | 255 bytes |
+| Fields; shards at creation | 64; 256 |
+| Metadata of all collections | 128 MiB |
+| Filter | 16 MiB and 128 levels; see filters.md |
+| Arrival of a request body | 60 s. Over gRPC, this applies only to a message above 16 KiB. |
+| Request memory per proxy (`--max-request-memory-bytes`) | 512 MiB, of which the last eighth is kept for small requests |
+| Unread responses above 16 KiB, per proxy | The request memory, and at least 512 MiB, but at most a fifth of the proxy's memory. The last eighth is kept for small responses. |
+| Results above 256 KiB in progress, per proxy | With their three copies, a third of the proxy's memory, and at most 4 GiB. Further ones wait until their deadline. |
+| Reads in progress per proxy (`--max-concurrent-reads`) | 32,768, including those that wait. A large read counts once more for each 32 KiB that it may send or return. A collection gets at most 3/4 of what the others leave. |
+| Writes in progress per proxy (`--max-write-bytes`) | 256 MiB |
+| Duration of a read without a client timeout | 30 s |
+| Retries of a read that no replica accepts | 10 s |
+
+Requests beyond the per-proxy limits are refused with `UNAVAILABLE`, without an effect. If the rows before the offset, or unselected dynamic keys, exceed
+100 MiB on a query node, the read runs in parts. Each part has its own view, so it can see part of a concurrent write.
+
+A request reserves two to three times its size before its body is read, and then the memory of its defaults and its parsed filter. Garbage and network buffers come on top, so give a proxy four times its request memory, plus its
+results. The unread response of a write keeps its size of request memory.
