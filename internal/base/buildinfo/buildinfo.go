@@ -3,17 +3,33 @@ package buildinfo
 
 import "runtime/debug"
 
-// version replaces the toolchain's version if the linker sets it with -X.
+// release is the version number of the first section of CHANGELOG.md.
+const release = "0.4.0"
+
+// version replaces the result of GetVersion if the linker sets it with -X.
 var version string
 
-// GetVersion returns the module version that the Go toolchain recorded: a tag, or a pseudo-version that
-// ends in the commit hash. A binary that was built outside a git checkout has the version "(devel)".
+// GetVersion returns the release's number. A build in a git checkout adds "+COMMIT", and ".dirty" if files were changed.
 func GetVersion() string {
 	if version != "" {
 		return version
 	}
-	if info, found := debug.ReadBuildInfo(); found && info.Main.Version != "" {
-		return info.Main.Version
+	info, found := debug.ReadBuildInfo()
+	if !found {
+		return release
 	}
-	return "(devel)"
+	return formatVersion(info.Settings)
+}
+
+func formatVersion(settings []debug.BuildSetting) string {
+	var commit, suffix string
+	for _, setting := range settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			commit = "+" + setting.Value[:min(len(setting.Value), 12)]
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			suffix = ".dirty"
+		}
+	}
+	return release + commit + suffix
 }
