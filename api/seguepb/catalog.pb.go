@@ -795,7 +795,7 @@ type CodebookReference struct {
 	Metric    Metric         `protobuf:"varint,3,opt,name=metric,proto3,enum=segue.Metric" json:"metric,omitempty"`
 	File      *FileReference `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
 	ListCount uint32         `protobuf:"varint,5,opt,name=list_count,json=listCount,proto3" json:"list_count,omitempty"`
-	// The collection's row count at training time.
+	// The row count that the codebook is sized for: the collection's at training time, or more during a large load.
 	TrainedRowCount uint64 `protobuf:"varint,6,opt,name=trained_row_count,json=trainedRowCount,proto3" json:"trained_row_count,omitempty"`
 	// New rows are assigned with the active codebook. A field has at most one.
 	Active bool `protobuf:"varint,7,opt,name=active,proto3" json:"active,omitempty"`
@@ -991,7 +991,7 @@ type Segment struct {
 	// Contains every row's key hash. After a split it exceeds the shard's range, and readers
 	// ignore the rows outside the shard's range.
 	Range *HashRange `protobuf:"bytes,6,opt,name=range,proto3" json:"range,omitempty"`
-	// Segments of one sorted run share this ID and hold disjoint list ranges.
+	// Segments of one sorted run share this ID. Those with the same range hold disjoint list ranges.
 	RunId         string `protobuf:"bytes,7,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -443,9 +443,12 @@ func (x *FlushTask) GetEndSequence() uint64 {
 // Merges the input segments into one sorted run under the active codebooks, without the rows that
 // the input tombstones cover or that are outside the shard's range.
 type RewriteTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each output segment lies within one of the hash ranges that this many splits of the shard give, so those splits
+	// need no rewrite. At most 4. A value above 0 needs the feature partitioned_runs.
+	PartitionDepth uint32 `protobuf:"varint,1,opt,name=partition_depth,json=partitionDepth,proto3" json:"partition_depth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RewriteTask) Reset() {
@@ -476,6 +479,13 @@ func (x *RewriteTask) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RewriteTask.ProtoReflect.Descriptor instead.
 func (*RewriteTask) Descriptor() ([]byte, []int) {
 	return file_seguepb_worker_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RewriteTask) GetPartitionDepth() uint32 {
+	if x != nil {
+		return x.PartitionDepth
+	}
+	return 0
 }
 
 // Replaces the input tombstone files with at most one, which has only the tombstones that cover a
@@ -564,10 +574,11 @@ func (*DeriveTombstonesTask) Descriptor() ([]byte, []int) {
 
 // Trains a codebook on a sample of the input segments, which may be of several shards.
 type TrainTask struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	FieldId            uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
-	CodebookId         uint64                 `protobuf:"varint,2,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
-	CollectionRowCount uint64                 `protobuf:"varint,3,opt,name=collection_row_count,json=collectionRowCount,proto3" json:"collection_row_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FieldId    uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
+	CodebookId uint64                 `protobuf:"varint,2,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
+	// The row count to size the codebook for.
+	CollectionRowCount uint64 `protobuf:"varint,3,opt,name=collection_row_count,json=collectionRowCount,proto3" json:"collection_row_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -803,8 +814,9 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\rold_hit_count\x18\x06 \x01(\x04R\voldHitCount\x12\"\n" +
 	"\rnew_hit_count\x18\a \x01(\x04R\vnewHitCount\".\n" +
 	"\tFlushTask\x12!\n" +
-	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"\r\n" +
-	"\vRewriteTask\"0\n" +
+	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"6\n" +
+	"\vRewriteTask\x12'\n" +
+	"\x0fpartition_depth\x18\x01 \x01(\rR\x0epartitionDepth\"0\n" +
 	"\x13MergeTombstonesTask\x12\x19\n" +
 	"\bkeep_all\x18\x01 \x01(\bR\akeepAll\"\x16\n" +
 	"\x14DeriveTombstonesTask\"y\n" +

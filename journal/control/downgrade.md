@@ -42,7 +42,7 @@ Snapshots are immutable, so a newer one blocks the end. Refusing the start inste
 
 `verify --downgrade --duration 30s`, three seeds at once, on a host with a load average above 100. Seeds 743509597 and 743509598 passed, with 26 and 39 faults. **Seed 743509596 failed on
 liveness:** its downgrade had not finished after the stage's 3 minutes. It had no wrong row in 77 faults. With `--split-rows=400` that cluster had 1,500 segments, and a compaction pressure of 1.8. All but 2,016 bytes were converted after 90 s; in
-the rest of the time, the workers ran only merges and reassignments. Its conversion to generation 2, on about half the rows, had taken 92 s. So the last files of a conversion can wait for as long as compaction is behind.
+the rest of the time, the workers ran only merges and reassignments. Its conversion to generation 2, on about half the rows, had taken 92 s. So the last files of a conversion could wait for as long as compaction was behind; [load-rewrites.md](load-rewrites.md) has the fix.
 The run also reported newer files, because the check ran although the stage had failed; it no longer does. A review found that these runs did not poll the gate's state during the downgrade; one further seed passed with that check.
 
 One `roundtrip` of 500,000 rows under 600 searches/s and 2,000 written rows/s, on that host, was valid, with no failed search or retry. The conversion took 36 s and the downgrade 32 s. The worst window, 87 ms

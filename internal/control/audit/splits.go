@@ -128,11 +128,11 @@ func (h *splitHistory) identifyPair(leftID uint32) {
 }
 
 // matchesSegments reports whether the manifest of shardID can be that of shard. A segment has the range of the shard
-// that wrote it, which may be an ancestor.
+// that wrote it, which may be an ancestor, or a part of that range.
 func (h *splitHistory) matchesSegments(shardID uint32, shard *seguepb.Shard) bool {
 	for _, contents := range catalog.ListManifestContents(h.records.Manifests[shardID]) {
 		for _, segment := range contents.GetSegments() {
-			if segment.GetRange() != nil && !schema.ContainsRange(segment.GetRange(), shard.GetRange()) {
+			if segment.GetRange() != nil && !schema.OverlapsRange(segment.GetRange(), shard.GetRange()) {
 				return false
 			}
 		}

@@ -21,6 +21,12 @@ const (
 	// Imbalance counts only after this turnover, because identical vectors are imbalanced under any codebook.
 	imbalanceTurnover = 0.5
 	maxImbalance      = 4
+	// A provisional codebook with this imbalance has seen a prefix that does not represent the later rows.
+	maxProvisionalImbalance = 2
+	// From largeRowCount rows on, a training and a reassignment take minutes, so none waits for the end of a load or is
+	// caused by it. A codebook from within such a load is sized for retrainGrowth times its rows instead. A load
+	// has no other training from largeRowCount/retrainGrowth rows on. journal/control/load-rewrites.md has the measurements.
+	largeRowCount = 32 << 20
 	// minRowsPerList is the mean list size below which sampling noise dominates a run's imbalance.
 	minRowsPerList = 8
 )
@@ -47,6 +53,8 @@ type Training struct {
 	Reason  string
 	// RowCount and FlushedRowCount describe the whole collection.
 	RowCount, FlushedRowCount uint64
+	// TargetRowCount is the row count to size the codebook for.
+	TargetRowCount uint64
 	// Segments are those of enough shards for a sample. Each shard is a uniform sample of the collection.
 	Segments []*seguepb.Segment
 }
@@ -71,6 +79,10 @@ func PlanTraining(input TrainingInput) *Training {
 	if training.RowCount < input.MinRowCount {
 		return nil
 	}
+	training.TargetRowCount = training.RowCount
+	if input.Loading && training.RowCount >= largeRowCount {
+		training.TargetRowCount *= retrainGrowth
+	}
 	for _, field := range collection.GetSchema().GetFields() {
 		if !isIndexed(field) {
 			continue
@@ -82,7 +94,7 @@ func PlanTraining(input TrainingInput) *Training {
 			training.Reason = findRetrainingReason(input, training, codebook)
 		}
 		if training.Reason != "" {
-			training.FieldID, training.Segments = field.GetId(), selectSample(input.Shards, training.RowCount)
+			training.FieldID, training.Segments = field.GetId(), selectSample(input.Shards, training.TargetRowCount)
 			return training
 		}
 	}
@@ -105,15 +117,20 @@ func findRetrainingReason(input TrainingInput, training *Training, codebook *seg
 	turnover := (float64(training.FlushedRowCount) - float64(codebook.GetFlushedRowCount())) / float64(
 		training.RowCount,
 	)
+	isLarge := training.RowCount >= largeRowCount
 	switch {
 	case slices.Contains(input.ReplacedIDs, codebook.GetId()):
 		return "request"
-	case growth >= loadingRetrainGrowth:
+	case growth >= loadingRetrainGrowth && training.RowCount < largeRowCount/retrainGrowth,
+		growth >= retrainGrowth && isLarge:
 		return "growth"
 	case input.Loading:
 		return ""
-	case growth >= retrainGrowth || input.Provisional && growth >= provisionalRetrainGrowth:
+	case growth >= retrainGrowth || input.Provisional && !isLarge && growth >= provisionalRetrainGrowth:
 		return "growth"
+	case input.Provisional && turnover >= 1-1/provisionalRetrainGrowth &&
+		estimateImbalance(input.Shards, codebook) > maxProvisionalImbalance:
+		return "imbalance"
 	case input.Recent:
 		return ""
 	case turnover >= retrainTurnover:
@@ -135,9 +152,13 @@ func estimateImbalance(shards []Shard, codebook *seguepb.CodebookReference) floa
 				rowCount < minRowsPerList*float64(codebook.GetListCount()) {
 				continue
 			}
+			// Each partition of a run has an equal share of every list.
+			partitions := map[uint64]bool{}
 			for _, segment := range run.segments {
 				squaredRowCount += float64(getSortIndex(segment).GetSquaredListRowCount())
+				partitions[segment.GetRange().GetStart()] = true
 			}
+			squaredRowCount *= float64(len(partitions))
 			weightedSum += float64(codebook.GetListCount()) * squaredRowCount / max(rowCount, 1)
 			totalRowCount += rowCount
 		}

@@ -53,12 +53,13 @@ func MeasureDebt(input Input) Debt {
 }
 
 // measureRuns returns the bytes that a merge of runs would write and drop. Replicas also count
-// unflushed deletes, which a merge cannot apply.
+// unflushed deletes, which a merge cannot apply, and the rows outside the shard's range, which have their own trigger.
 func (s Shard) measureRuns(runs []run) (liveBytes, deadBytes uint64) {
 	var deadRowCount uint64
 	segments := concatSegments(runs)
 	for _, segment := range segments {
-		deadRowCount += s.DeadRowCounts[segment.GetId()]
+		foreignRowCount := uint64((1 - s.estimateInRangeFraction(segment)) * float64(segment.GetRowCount()))
+		deadRowCount += max(s.DeadRowCounts[segment.GetId()], foreignRowCount) - foreignRowCount
 	}
 	deadRowCount = min(
 		deadRowCount,

@@ -76,7 +76,7 @@ func (t *Task) EstimateWorkerDemand(segmentDivisor uint64) Demand {
 // EstimateWorkerDemand returns what the training of a field of collection takes on its worker.
 func (t *Training) EstimateWorkerDemand(collection *seguepb.CollectionRecord) Demand {
 	dimension := int(schema.FindField(collection.GetSchema(), t.FieldID).GetDimension())
-	sampleCount := ivf.GetSampleRowCount(int(t.RowCount), dimension)
+	sampleCount := ivf.GetSampleRowCount(int(t.TargetRowCount), dimension)
 	sampleBytes := uint64(sampleCount * (rabitq.GetCodeDimension(dimension) + sampleRowBytes))
 	return Demand{MemoryBytes: sampleBytes*5/4 + min(countRows(t.Segments)*uint64(4*dimension), maxSampleReadBytes)}
 }

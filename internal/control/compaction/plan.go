@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
@@ -32,6 +33,13 @@ func (t Trigger) String() string {
 // The thresholds of the triggers. journal/control/compaction-policy.md and journal/control/compaction-debt.md have the measurements.
 const (
 	maxRunCount = 20
+	// With a limit of n runs, 3*n*n/8 flushes are merged only once. journal/control/load-rewrites.md has the measurements.
+	maxLoadingRunCount = 32
+	// A run of at most maxFlushedRunSegments full segments counts as the output of a flush.
+	maxFlushedRunSegments = 4
+	// A partitioned run is divided for up to maxPartitionDepth splits, and has a full segment in
+	// each partition. Each partition is a further slice of every list until a replica has merged the indexes.
+	maxPartitionDepth = 2
 	// A segment is rewritten alone at maxDeadFraction, or at maxSingleRunDeadFraction if the shard has no
 	// other run to merge it with.
 	maxDeadFraction          = 0.5
@@ -68,6 +76,8 @@ type Input struct {
 	MergeEarly bool
 	// Loading is set while the collection grows quickly.
 	Loading bool
+	// IsLarge is set from an eighth of the size at which the shard splits. A load then writes partitioned runs.
+	IsLarge bool
 	// Training is set while a new codebook is trained, which will rewrite every segment.
 	Training         bool
 	ConversionPaused bool
@@ -88,6 +98,10 @@ type Task struct {
 	// Reassigns is set if rows get new lists, which needs the index capability.
 	Reassigns          bool
 	TargetSegmentBytes uint64
+	// PartitionDepth is RewriteTask.partition_depth.
+	PartitionDepth uint32
+	// ReplacesOldFiles is set if the task advances a conversion, whatever its trigger.
+	ReplacesOldFiles bool
 	// InputBytes is the size of the files that the task replaces.
 	InputBytes uint64
 
@@ -139,7 +153,8 @@ func Plan(input Input) []*Task {
 		p.planReassignments()
 		p.planDeadRowMerge()
 		p.planRunMerge()
-		p.planSmallRunConversion()
+		p.planSmallRunMerge(TriggerConversion, p.needsConversion)
+		p.planSmallRunMerge(TriggerOutOfRange, p.isOutOfRange)
 		p.planSegmentRewrites()
 		p.planTombstoneMerge()
 	}
@@ -185,7 +200,7 @@ func (p *planner) addTask(task *Task) {
 	p.tasks = append(p.tasks, task)
 }
 
-func (p *planner) addRewrite(trigger Trigger, segments []*seguepb.Segment, runID string) {
+func (p *planner) addRewrite(trigger Trigger, segments []*seguepb.Segment, runID string) *Task {
 	task := &Task{
 		Trigger: trigger,
 		RunID:   runID,
@@ -198,11 +213,17 @@ func (p *planner) addRewrite(trigger Trigger, segments []*seguepb.Segment, runID
 	if task.Reassigns {
 		task.RunID = ""
 	}
-	task.InputBytes = sumSegmentBytes(segments)
+	task.InputBytes, task.ReplacesOldFiles = sumSegmentBytes(segments), slices.ContainsFunc(segments, p.needsConversion)
 	for _, segment := range segments {
 		task.liveFraction += p.estimateLiveFraction(segment) / float64(len(segments))
 	}
+	outputSegmentCount := uint64(task.liveFraction*float64(task.InputBytes)) / p.targetBytes
+	for p.Loading && p.IsLarge && task.PartitionDepth < maxPartitionDepth &&
+		outputSegmentCount >= 2<<task.PartitionDepth {
+		task.PartitionDepth++
+	}
 	p.addTask(task)
+	return task
 }
 
 func (p *planner) listTombstoneFiles(segments ...*seguepb.Segment) []*seguepb.TombstoneFile {
@@ -287,16 +308,15 @@ func (p *planner) planDeadRowMerge() {
 	}
 }
 
-// planSmallRunConversion converts the old runs of at most one full segment by merging them, so that the
+// planSmallRunMerge merges the runs of at most one full segment that need a rewrite, so that the
 // next merge does not rewrite them again.
-func (p *planner) planSmallRunConversion() {
+func (p *planner) planSmallRunMerge(trigger Trigger, needsRewrite func(*seguepb.Segment) bool) {
 	runs := slices.DeleteFunc(p.listMergeableRuns(), func(run run) bool {
-		return run.liveBytes > p.targetBytes || !slices.ContainsFunc(run.segments, p.needsConversion)
+		return run.liveBytes > p.targetBytes || !slices.ContainsFunc(run.segments, needsRewrite)
 	})
 	if len(runs) > 1 {
-		p.addRewrite(TriggerConversion, concatSegments(runs), "")
 		// It comes first, because it lowers the run count.
-		p.tasks[len(p.tasks)-1].liveFraction = 0
+		p.addRewrite(trigger, concatSegments(runs), "").liveFraction = 0
 	}
 }
 
@@ -326,8 +346,21 @@ func (p *planner) planRunMerge() {
 			break
 		}
 	}
-	if runCount > maxRunCount {
-		selectedCount = max(selectedCount, p.selectTier(candidates, runCount-maxRunCount+1))
+	runLimit := maxRunCount
+	if p.Loading {
+		runLimit = maxLoadingRunCount
+	}
+	if runCount > runLimit {
+		// While the flushed runs are the majority, a large shard merges only them, which rewrites no row for the second time.
+		// During a conversion, planDeadRowMerge omits runs, so the whole tier must drop its dead rows here.
+		flushedCount := sort.Search(len(candidates), func(index int) bool {
+			return candidates[index].liveBytes > maxFlushedRunSegments*p.SegmentBytes
+		})
+		tierCount := p.selectTier(candidates, runCount-runLimit+1)
+		if p.IsLarge && 2*flushedCount >= runLimit && !slices.ContainsFunc(p.listSegments(), p.needsConversion) {
+			tierCount = min(tierCount, flushedCount)
+		}
+		selectedCount = max(selectedCount, tierCount)
 	}
 	if selectedCount > 1 {
 		p.addRewrite(TriggerRunCount, concatSegments(candidates[:selectedCount]), "")
@@ -372,7 +405,8 @@ func (p *planner) planSegmentRewrites() {
 			for ; end < len(run.segments) && !p.isIsolated(segment) && p.isMergeable(run.segments[end]); end++ {
 				next := run.segments[end]
 				outputBytes += p.estimateLiveFraction(next) * float64(GetSegmentBytes(next))
-				if _, triggered := p.findSegmentTrigger(next); !triggered || outputBytes > float64(p.targetBytes) {
+				if _, triggered := p.findSegmentTrigger(next); !triggered || outputBytes > float64(p.targetBytes) ||
+					next.GetRange().GetStart() >= segment.GetRange().GetEnd() && segment.GetRange() != nil {
 					break
 				}
 			}
@@ -426,6 +460,9 @@ func (p *planner) planTombstoneMerge() {
 	})
 	tombstoneCount := countTombstones(files)
 	switch {
+	// Converting the segments usually makes the old tombstone files unnecessary, so they come last.
+	case len(oldFiles) > 0 && !hasOldSegment && !p.ConversionPaused:
+		p.addTombstoneMerge(TriggerConversion, oldFiles, true)
 	// The result of a filtering merge has at most one tombstone per dead row, so it does not trigger another.
 	// It waits for the shard's rewrites, which may make it unnecessary.
 	case len(files) > 1 && !p.Loading && tombstoneCount >= max(rowCount/2, minFilteredTombstones) && len(p.claimed) == 0:
@@ -436,9 +473,6 @@ func (p *planner) planTombstoneMerge() {
 			tombstoneCount, files = tombstoneCount-files[0].GetTombstoneCount(), files[1:]
 		}
 		p.addTombstoneMerge(TriggerTombstones, files, true)
-	// Converting the segments usually makes the old tombstone files unnecessary, so they come last.
-	case len(oldFiles) > 0 && !hasOldSegment && !p.ConversionPaused:
-		p.addTombstoneMerge(TriggerConversion, oldFiles, true)
 	}
 }
 
@@ -451,8 +485,14 @@ func (p *planner) addTombstoneMerge(trigger Trigger, files []*seguepb.TombstoneF
 		inputBytes += file.GetFile().GetSizeBytes()
 	}
 	p.addTask(&Task{
-		Trigger: trigger, InputBytes: inputBytes, MergeTombstones: &seguepb.MergeTombstonesTask{KeepAll: keepAll},
-		Inputs: &seguepb.ShardContents{Segments: segments, TombstoneFiles: files},
+		Trigger:         trigger,
+		InputBytes:      inputBytes,
+		MergeTombstones: &seguepb.MergeTombstonesTask{KeepAll: keepAll},
+		Inputs: &seguepb.ShardContents{
+			Segments:       segments,
+			TombstoneFiles: files,
+		},
+		ReplacesOldFiles: trigger == TriggerConversion,
 	})
 }
 

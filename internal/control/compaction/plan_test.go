@@ -192,11 +192,30 @@ func TestPlanSelectsTasks(t *testing.T) {
 		"out-of-range rows after a split": {
 			func(i *Input) { i.Shard.Shard.Range = &seguepb.HashRange{End: schema.HashSpace / 2} }, []string{"out of range [a b] into r", "out of range [c] into r"},
 		},
+		"small runs with out-of-range rows are merged": {func(i *Input) {
+			i.Manifest.Contents.Segments, i.Shard.Shard.Range = nil, &seguepb.HashRange{End: schema.HashSpace / 2}
+			i.addRuns(70_000, 70_000, 70_000)
+			i.deleteRows(35_000, 35_000, 35_000)
+		}, []string{"out of range [s0 s1 s2] into a new run"}},
+		"a rewrite stays within a partition": {func(i *Input) {
+			i.Generation, i.DeadRowCounts = 2, map[string]uint64{"a": 40_000, "b": 40_000, "c": 40_000}
+			i.listSegments()[0].Range = &seguepb.HashRange{Start: schema.HashSpace / 2, End: schema.HashSpace}
+			i.listSegments()[1].Range = &seguepb.HashRange{End: schema.HashSpace / 2}
+			i.listSegments()[2].Range = &seguepb.HashRange{End: schema.HashSpace / 2}
+		}, []string{"conversion [b c] into r", "conversion [a] into r"}},
 		"tombstone volume": {func(i *Input) {
 			i.Manifest.Contents.TombstoneFiles = []*seguepb.TombstoneFile{newTombstoneFile(50, 60_000), newTombstoneFile(60, 40_000)}
 		}, []string{"tombstones [t50 t60] keep_all=false"}},
 		"old tombstone files are converted last": {func(i *Input) {
 			i.Generation, i.Manifest.Contents.TombstoneFiles = 2, []*seguepb.TombstoneFile{newTombstoneFile(50, 1)}
+			for _, segment := range i.listSegments() {
+				segment.Files[0].Version, segment.Indexes[0].File.Version = 2, 2
+			}
+		}, []string{"conversion [t50] keep_all=true"}},
+		"an old tombstone file waits for no merge of the others": {func(i *Input) {
+			i.Generation = 2
+			i.Manifest.Contents.TombstoneFiles = []*seguepb.TombstoneFile{newTombstoneFile(50, 60_000), newTombstoneFile(60, 40_000)}
+			i.Manifest.Contents.TombstoneFiles[1].File.Version = 2
 			for _, segment := range i.listSegments() {
 				segment.Files[0].Version, segment.Indexes[0].File.Version = 2, 2
 			}
@@ -405,7 +424,7 @@ func TestSplitKeepsThePartitionAndHalvesTheSize(t *testing.T) {
 		[]uint64{children[0].Range.Start, children[0].Range.End, children[1].Range.Start, children[1].Range.End},
 	)
 	child := Shard{Collection: parent.Collection, Shard: children[0], Manifest: &seguepb.Manifest{}}
-	FillChildManifest(child.Manifest, parent.Manifest)
+	FillChildManifest(child.Manifest, parent.Manifest, children[0].Range)
 	require.False(t, NeedsSplit(child, 1<<40, 100_000))
 }
 
@@ -445,5 +464,40 @@ func TestTrainingDefersMergesOnlyWhileRunsAreFarFromTheOverload(t *testing.T) {
 		input.Training = true
 		input.addRuns(slices.Repeat([]uint64{testSegmentBytes / 2}, runCount)...)
 		require.Len(t, Plan(input), expectedTaskCount, "%d runs", runCount)
+	}
+}
+
+func TestALargeLoadIsRetrainedAtItsEndOnlyIfItsRowsWereOrdered(t *testing.T) {
+	const rowCount = 3 * largeRowCount
+	input := TrainingInput{Shards: []Shard{newInput().Shard}, Loading: true}
+	segments, codebook := input.Shards[0].listSegments(), input.Shards[0].Collection.Codebooks[0]
+	setImbalance := func(imbalance float64) {
+		for index, segment := range segments {
+			segment.RowCount, segment.Range = rowCount/3, &seguepb.HashRange{
+				Start: uint64(index),
+				End:   uint64(index + 1),
+			}
+			segment.Indexes[0].SquaredListRowCount = uint64(imbalance * largeRowCount * largeRowCount / 100)
+		}
+	}
+	setImbalance(1.5)
+	require.EqualValues(t, retrainGrowth*rowCount, PlanTraining(input).TargetRowCount)
+
+	codebook.TrainedRowCount, input.Shards[0].Manifest.FlushedRowCount = largeRowCount, rowCount
+	input.Loading, input.Provisional, input.Recent = false, true, true
+	require.Nil(t, PlanTraining(input))
+	setImbalance(2.5)
+	require.Equal(t, "imbalance", PlanTraining(input).Reason)
+	require.EqualValues(t, rowCount, PlanTraining(input).TargetRowCount)
+}
+
+func TestAChildGetsOnlyThePartitionsInItsRange(t *testing.T) {
+	parent := newInput().Shard
+	quarters := schema.BisectRange(fullRange, 2)
+	parent.listSegments()[0].Range, parent.listSegments()[1].Range = quarters[1], quarters[2]
+	for index, child := range PlanChildren(parent.Collection, parent.Shard) {
+		manifest := &seguepb.Manifest{}
+		FillChildManifest(manifest, parent.Manifest, child.GetRange())
+		require.Equal(t, []string{"ab"[index : index+1], "c"}, (&Task{Inputs: manifest.GetContents()}).ListInputIDs())
 	}
 }

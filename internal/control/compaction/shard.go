@@ -37,10 +37,16 @@ func (s Shard) EstimateLiveSize() (rowCount, sizeBytes uint64) {
 
 func (s Shard) estimateLiveFraction(segment *seguepb.Segment) float64 {
 	fraction := 1 - float64(s.DeadRowCounts[segment.GetId()])/float64(max(segment.GetRowCount(), 1))
-	if s.isOutOfRange(segment) {
-		fraction = min(fraction, float64(getWidth(s.Shard.GetRange()))/float64(getWidth(segment.GetRange())))
+	return max(min(fraction, s.estimateInRangeFraction(segment)), 0)
+}
+
+func (s Shard) estimateInRangeFraction(segment *seguepb.Segment) float64 {
+	if !s.isOutOfRange(segment) {
+		return 1
 	}
-	return max(fraction, 0)
+	shardRange, segmentRange := s.Shard.GetRange(), segment.GetRange()
+	start, end := max(shardRange.GetStart(), segmentRange.GetStart()), min(shardRange.GetEnd(), segmentRange.GetEnd())
+	return float64(end-min(start, end)) / float64(getWidth(segmentRange))
 }
 
 func (s Shard) isOutOfRange(segment *seguepb.Segment) bool {
@@ -109,7 +115,7 @@ func isOldSegment(segment *seguepb.Segment, generation format.Generation) bool {
 	)
 }
 
-// run is a sorted run, with its segments in list order.
+// run is a sorted run, with its segments in the order of their hash ranges, and then of their lists.
 type run struct {
 	segments []*seguepb.Segment
 	// liveBytes estimates the size after a rewrite.
@@ -139,7 +145,8 @@ func (s Shard) listRuns() []run {
 	}
 	for _, run := range runs {
 		slices.SortStableFunc(run.segments, func(left, right *seguepb.Segment) int {
-			return cmp.Compare(getSortIndex(left).GetFirstList(), getSortIndex(right).GetFirstList())
+			return cmp.Or(cmp.Compare(left.GetRange().GetStart(), right.GetRange().GetStart()),
+				cmp.Compare(getSortIndex(left).GetFirstList(), getSortIndex(right).GetFirstList()))
 		})
 	}
 	slices.SortStableFunc(runs, func(left, right run) int { return cmp.Compare(left.liveBytes, right.liveBytes) })

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // NeedsSplit reports whether a shard has reached maxBytes or maxRowCount, or has an unfinished split.
@@ -36,10 +37,15 @@ func PlanChildren(collection *seguepb.CollectionRecord, parent *seguepb.Shard) [
 	}
 }
 
-// FillChildManifest gives an unlisted child the contents of its sealed parent. Snapshots and retired
-// files stay with the parent.
-func FillChildManifest(child, parent *seguepb.Manifest) {
+// FillChildManifest gives an unlisted child the contents of its sealed parent, without the segments outside
+// childRange. Snapshots and retired files stay with the parent.
+func FillChildManifest(child, parent *seguepb.Manifest, childRange *seguepb.HashRange) {
 	child.Contents, child.FlushedRowCount = proto.CloneOf(parent.GetContents()), parent.GetFlushedRowCount()/2
+	if child.Contents != nil {
+		child.Contents.Segments = slices.DeleteFunc(child.Contents.Segments, func(segment *seguepb.Segment) bool {
+			return getWidth(segment.GetRange()) > 0 && !schema.OverlapsRange(childRange, segment.GetRange())
+		})
+	}
 }
 
 // CommitSplit replaces the parent with its children, and reports whether the parent was listed.

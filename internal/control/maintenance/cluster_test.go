@@ -121,6 +121,8 @@ type testCluster struct {
 	staleListing objstore.Store
 	// etcdValues has the stored values by name.
 	etcdValues sync.Map
+	// editReport, if set, changes each report of the logs and the replicas.
+	editReport func(*catalog.Mirror, *seguepb.NodeReport)
 	// realWorker, if set, runs the tasks instead of the simulation.
 	realWorker seguepb.WorkerServer
 	// interceptTask runs after a task has written its outputs.
@@ -135,7 +137,7 @@ func newRegistration(nodeID string, generation format.Generation, capabilities .
 	return &seguepb.NodeRegistration{
 		Id: nodeID, Address: nodeID, Incarnation: 1, Generation: generation, Capabilities: capabilities,
 		ReadVersions: ranges, WriteVersions: ranges, GateChecked: true, CoreCount: 4,
-		Features: uint64(feature.Rehearsal),
+		Features: uint64(feature.GetSupported()),
 	}
 }
 
@@ -240,6 +242,9 @@ func (c *testCluster) buildReport(mirror *catalog.Mirror) *seguepb.NodeReport {
 				) * (shard.GetRange().GetEnd() - shard.GetRange().GetStart()) / schema.HashSpace,
 			})
 		}
+	}
+	if c.editReport != nil {
+		c.editReport(mirror, report)
 	}
 	return report
 }

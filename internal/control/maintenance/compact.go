@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -73,24 +74,56 @@ func (r runningSizes) admitsTask(task *compaction.Task, bytesPerSecond float64, 
 		)
 }
 
+// listCandidates returns the first maxCount planned tasks, and the last one that keeps the conversion's share of the
+// slots in use. It returns none while the shard's split waits for its running tasks.
+func (s *shardState) listCandidates(maxCount int) (candidates []candidate) {
+	if s.isSplitDue() && s.delaysSplit() {
+		return nil
+	}
+	conversionIndex := -1
+	for index, task := range s.planned {
+		if task.ReplacesOldFiles {
+			conversionIndex = index
+		}
+	}
+	for index, task := range s.planned {
+		if index < maxCount || index == conversionIndex {
+			candidates = append(candidates, candidate{s, task, len(s.running) + index})
+		}
+	}
+	return candidates
+}
+
+// promoteConversions moves the first count candidates that replace old files to the front. Those include merges and
+// reassignments, because a file that one of them has claimed gets no conversion task.
+func promoteConversions(candidates []candidate, count int) []candidate {
+	var promoted, others []candidate
+	for _, candidate := range candidates {
+		if candidate.task.ReplacesOldFiles && len(promoted) < count {
+			promoted = append(promoted, candidate)
+		} else {
+			others = append(others, candidate)
+		}
+	}
+	return append(promoted, others...)
+}
+
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
 	var candidates []candidate
-	running := runningSizes{}
+	running, reservedCount := runningSizes{}, max(slotCount/conversionSlotDivisor, 1)
 	for _, collection := range m.collections {
 		for _, shard := range collection.shards {
 			for _, task := range shard.running {
 				running.addTask(task)
-			}
-			if freeCount <= 0 || !collection.IsIntact || collection.training.running ||
-				shard.manual != shard.options.manual {
-				continue
-			}
-			for index, task := range shard.planned {
-				// Conversions sort last, and the last task keeps their share of the slots in use.
-				if index < min(freeCount, maxCandidatesPerShard) || index == len(shard.planned)-1 {
-					candidates = append(candidates, candidate{shard, task, len(shard.running) + index})
+				if task.ReplacesOldFiles {
+					reservedCount--
 				}
+			}
+			isPlanCurrent := shard.options.training == (collection.training.running != nil) &&
+				shard.options.manual == shard.manual
+			if freeCount > 0 && collection.IsIntact && isPlanCurrent {
+				candidates = append(candidates, shard.listCandidates(min(freeCount, maxCandidatesPerShard))...)
 			}
 		}
 	}
@@ -99,13 +132,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
 			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
-	if first := slices.IndexFunc(
-		candidates,
-		func(c candidate) bool { return c.task.Trigger == compaction.TriggerConversion },
-	); first > 0 {
-		end := min(first+max(max(slotCount/conversionSlotDivisor, 1)-len(running[true]), 0), len(candidates))
-		candidates = slices.Concat(candidates[first:end], candidates[:first], candidates[end:])
-	}
+	candidates = promoteConversions(candidates, reservedCount)
 	conversionUsage, compactionUsage := m.runner.Budget.GetUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
@@ -131,6 +158,9 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			worker = m.headroom.selectMergeWorker(&m.runner.Pool, request, candidate, now)
 		}
 		if worker != nil {
+			if !feature.Set(worker.GetFeatures()).Contains(feature.PartitionedRuns) {
+				candidate.task.PartitionDepth = 0
+			}
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
 			running.addTask(candidate.task)
 			freeCount, m.compactionStartTime = freeCount-1, now
@@ -154,7 +184,9 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		Inputs:             planned.Inputs,
 		TargetSegmentBytes: planned.TargetSegmentBytes,
 		Conversion:         planned.Trigger == compaction.TriggerConversion,
-		Operation:          &seguepb.Task_Rewrite{Rewrite: &seguepb.RewriteTask{}},
+		Operation: &seguepb.Task_Rewrite{
+			Rewrite: &seguepb.RewriteTask{PartitionDepth: planned.PartitionDepth},
+		},
 	}
 	if planned.MergeTombstones != nil {
 		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}

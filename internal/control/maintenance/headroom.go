@@ -26,8 +26,8 @@ type memoryShortage struct {
 // headroom admits a task only if its worker has the memory for it. A conversion also needs the cache disk, and both
 // on the shard's replicas. The cluster's mutex guards it.
 type headroom struct {
-	// reservations has the demand of each running task on each node. A key is a *compaction.Task or a
-	// *compaction.Training.
+	// reservations has the demand of each running task on each node. A key is a *compaction.Task or the
+	// *jobs.Attempt of a training.
 	reservations map[any]map[string]compaction.Demand
 
 	// The remaining fields last for one step. replicaNodeIDs is nil until a conversion needs it.

@@ -12,10 +12,25 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
+// isLarge returns compaction.Input.IsLarge.
+func (m *Manager) isLarge(shard *shardState) bool {
+	const divisor = 8
+	return compaction.NeedsSplit(shard.stored, m.config.SplitBytes/divisor, m.config.SplitRows/divisor)
+}
+
+// isSplitDue is false for a child until it serves, so that its readers have replaced the parent's.
+func (s *shardState) isSplitDue() bool { return s.needsSplit && s.Replica != nil }
+
+// delaysSplit reports whether a partitioned rewrite runs. A split would cancel it, and both children would read its
+// inputs. The outputs of other tasks need a rewrite after the split in any case.
+func (s *shardState) delaysSplit() bool {
+	return !s.debt.IsOverloaded &&
+		slices.ContainsFunc(s.running, func(task *compaction.Task) bool { return task.PartitionDepth > 0 })
+}
+
 func (m *Manager) scheduleSplitLocked(collection *collectionState, now time.Time) {
-	// A child splits only after it serves, so that its readers have replaced the parent's.
 	index := slices.IndexFunc(collection.shards, func(shard *shardState) bool {
-		return shard.Manifest.GetSealed() || shard.needsSplit && shard.Replica != nil
+		return shard.Manifest.GetSealed() || shard.isSplitDue() && !shard.delaysSplit()
 	})
 	if index < 0 || !collection.IsIntact || collection.splitting || collection.splitBackoff.IsWaiting(now) {
 		return
@@ -71,7 +86,7 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 			collection.ID,
 			child.GetId(),
 			func(manifest *seguepb.Manifest) error {
-				compaction.FillChildManifest(manifest, sealed)
+				compaction.FillChildManifest(manifest, sealed, child.GetRange())
 				return nil
 			},
 		)

@@ -44,3 +44,33 @@ func TestMergesOfTinyRunsDoNotStarveAShardWithManyDeadRows(t *testing.T) {
 		c.requireExpectedRows(updatedID)
 	})
 }
+
+func TestOldFilesThatAMergeHasClaimedGetTheConversionsShareOfTheSlots(t *testing.T) {
+	const rowCount, busyShardCount = 2000, 32
+	runWithCluster(t, Config{SegmentBytes: 4 * rowCount * testRowBytes}, func(t *testing.T, c *testCluster) {
+		busyID, oldID := c.createCollection("busy", busyShardCount, noMetric), c.createCollection("c", 1, noMetric)
+		c.change(func() {
+			c.interceptTask = func(ctx context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
+				if isRewrite(task) {
+					syncutil.Sleep(ctx, 2*time.Second)
+				}
+				return ctx.Err()
+			}
+		})
+		flushTinyRuns := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+				c.insertAndFlush(busyID, 0, 2*busyShardCount)
+			}
+		}
+		flushTinyRuns(20 * time.Second)
+		c.insertAndFlush(oldID, 0, 10)
+		c.insertAndFlush(oldID, 10, 10)
+		c.armGate()
+		c.commitAsProxy()
+		flushTinyRuns(30 * time.Second)
+		for _, segment := range c.getContents(oldID, 1).GetSegments() {
+			require.EqualValues(t, 2, segment.GetFiles()[0].GetVersion())
+		}
+		c.requireExpectedRows(oldID)
+	})
+}

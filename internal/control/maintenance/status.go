@@ -36,7 +36,7 @@ func (m *Manager) GetCollectionState(
 	err := m.cluster.WaitForCollection(ctx, request.GetCollectionId(), func(*state.Collection) bool {
 		collection := m.collections[request.GetCollectionId()]
 		result.PendingIndexRowCount = collection.countPendingIndexRows(m.cluster.Host)
-		result.Compacting = collection.training.running
+		result.Compacting = collection.training.running != nil
 		listed := map[string]bool{}
 		for _, shard := range collection.shards {
 			result.Compacting = result.Compacting || shard.manual || shard.isStale || shard.hasTasks()
@@ -137,7 +137,7 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 	for _, collection := range m.collections {
 		required[node.CapabilityIndex] = required[node.CapabilityIndex] || collection.training.planned != nil
 		blockers = collection.training.backoff.AppendBlocker(blockers, "the training of collection %s", collection.Name)
-		if planned := collection.training.planned; planned != nil && !collection.training.running {
+		if planned := collection.training.planned; planned != nil && collection.training.running == nil {
 			demand := planned.EstimateWorkerDemand(collection.Record)
 			if cause := findMemoryShortage(&m.runner.Pool, node.CapabilityIndex, demand); cause != nil {
 				blockers = append(

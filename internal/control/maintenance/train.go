@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -18,11 +20,27 @@ const (
 	minDriftInterval = 10 * time.Minute
 	// A plan reads every manifest of the collection, so the time between two grows with the shard count.
 	trainingPlanIntervalPerShard = time.Millisecond
+	// A training that has run for trainingHedgeDelay starts again on an idle worker, and the first result is used. It
+	// is one task that the compaction of the whole collection waits for.
+	trainingHedgeDelay = 30 * time.Second
 )
 
+// runningTraining is a training with one attempt, or two on different workers.
+type runningTraining struct {
+	planned    *compaction.Training
+	wasLoading bool
+	startTime  time.Time
+	// attempts has the unfinished attempts.
+	attempts []*jobs.Attempt
+	// hasResult is set by the attempt that may commit.
+	hasResult atomic.Bool
+}
+
 type trainingState struct {
-	isStale, running bool
-	backoff          jobs.Backoff
+	isStale bool
+	// running is nil between trainings.
+	running *runningTraining
+	backoff jobs.Backoff
 	// planTime is the earliest time of the next plan.
 	planTime time.Time
 	// planned is the training that is due. pendingRowCount is set also if loading defers it.
@@ -74,34 +92,44 @@ func (m *Manager) scheduleTrainingLocked(collection *collectionState, now time.T
 			training.planned = compaction.PlanTraining(input)
 		}
 	}
-	if training.planned == nil || !collection.IsIntact || training.isStale || training.running ||
-		training.backoff.IsWaiting(now) {
-		return
-	}
-	inputs := &seguepb.ShardContents{Segments: training.planned.Segments}
-	request := jobs.WorkerRequest{Capability: node.CapabilityIndex, Inputs: inputs}
-	demand := training.planned.EstimateWorkerDemand(collection.Record)
-	if worker := m.headroom.reserveWorker(&m.runner.Pool, request, training.planned, demand, false); worker != nil {
-		m.startTrainingLocked(collection, worker, inputs)
+	switch running := training.running; {
+	case !collection.IsIntact || training.backoff.IsWaiting(now):
+	case running == nil && training.planned != nil && !training.isStale:
+		m.startTrainingLocked(
+			collection, &runningTraining{planned: training.planned, wasLoading: training.loading, startTime: now},
+		)
+	case running != nil && len(running.attempts) == 1 && !running.hasResult.Load() &&
+		now.Sub(running.startTime) >= trainingHedgeDelay:
+		m.startTrainingLocked(collection, running)
 	}
 }
 
-func (m *Manager) startTrainingLocked(
-	collection *collectionState,
-	worker *seguepb.NodeRegistration,
-	inputs *seguepb.ShardContents,
-) {
-	training := &collection.training
-	planned, wasLoading := training.planned, training.loading
-	training.running = true
+// startTrainingLocked adds an attempt to running, if a worker can take it. The inputs of a second attempt still exist,
+// because garbage collection keeps those of the first.
+func (m *Manager) startTrainingLocked(collection *collectionState, running *runningTraining) {
+	training, planned := &collection.training, running.planned
+	inputs := &seguepb.ShardContents{Segments: planned.Segments}
+	request := jobs.WorkerRequest{Capability: node.CapabilityIndex, Inputs: inputs}
+	attempt, isHedge := &jobs.Attempt{Collection: collection.Collection}, len(running.attempts) > 0
+	demand := planned.EstimateWorkerDemand(collection.Record)
+	if attempt.Worker = m.headroom.reserveWorker(
+		&m.runner.Pool,
+		request,
+		attempt,
+		demand,
+		isHedge,
+	); attempt.Worker == nil {
+		return
+	}
+	training.running, running.attempts = running, append(running.attempts, attempt)
 	// The ID is random, because the record forgets retired codebooks.
 	train := &seguepb.TrainTask{
 		FieldId:            planned.FieldID,
 		CodebookId:         rand.Uint64N(1<<63) + 1,
-		CollectionRowCount: planned.RowCount,
+		CollectionRowCount: planned.TargetRowCount,
 	}
-	task := &seguepb.Task{Inputs: inputs, Operation: &seguepb.Task_Train{Train: train}}
-	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: collection.Collection}
+	attempt.Task = &seguepb.Task{Inputs: inputs, Operation: &seguepb.Task_Train{Train: train}}
+	isFirstResult := false
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		codebook := result.GetCodebook()
 		if codebook.GetId() != train.GetCodebookId() || codebook.GetFieldId() != train.GetFieldId() ||
@@ -115,7 +143,10 @@ func (m *Manager) startTrainingLocked(
 				train.GetFieldId(),
 			)
 		}
-		codebook.TrainedRowCount, codebook.FlushedRowCount = planned.RowCount, planned.FlushedRowCount
+		if isFirstResult = !running.hasResult.Swap(true); !isFirstResult {
+			return fmt.Errorf("%w: another attempt has trained the codebook", compaction.ErrInputsChanged)
+		}
+		codebook.TrainedRowCount, codebook.FlushedRowCount = planned.TargetRowCount, planned.FlushedRowCount
 		ctx, cancel := context.WithTimeout(ctx, state.RecordTimeout)
 		defer cancel()
 		_, err := m.cluster.Mirror.UpdateCollection(
@@ -125,11 +156,19 @@ func (m *Manager) startTrainingLocked(
 		)
 		return err
 	}, func(err error) {
-		training.running, training.isStale = false, true
-		m.headroom.releaseTask(planned)
+		running.attempts = slices.DeleteFunc(
+			running.attempts,
+			func(other *jobs.Attempt) bool { return other == attempt },
+		)
+		if len(running.attempts) == 0 {
+			training.running, training.isStale = nil, true
+		} else if isFirstResult {
+			running.attempts[0].Cancel()
+		}
+		m.headroom.releaseTask(attempt)
 		training.backoff.RecordUnlessTransient(err)
 		if err == nil {
-			training.provisional, training.trainingTime = wasLoading || training.loading, time.Now()
+			training.provisional, training.trainingTime = running.wasLoading || training.loading, time.Now()
 			m.cluster.Logger.Info(
 				"codebook trained",
 				"collection",
@@ -140,6 +179,8 @@ func (m *Manager) startTrainingLocked(
 				planned.Reason,
 				"row_count",
 				planned.RowCount,
+				"target_row_count",
+				planned.TargetRowCount,
 			)
 		}
 	})

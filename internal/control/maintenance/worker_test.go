@@ -141,7 +141,14 @@ func (w *taskWriter) writeFile(kind format.Kind, data []byte) *seguepb.FileRefer
 func (w *taskWriter) writeRun(rows []testRow, tombstones map[uint64]uint64, appliedSequence uint64) {
 	live := selectLive(selectInRange(rows, w.task.GetShard().GetRange()), tombstones)
 	w.result.InputRowCount, w.result.DroppedRowCount = uint64(len(rows)), uint64(len(rows)-len(live))
-	for part := range slices.Chunk(live, int(w.task.GetTargetSegmentBytes()/testRowBytes)) {
+	hashRange := w.task.GetShard().GetRange()
+	for _, partition := range schema.BisectRange(hashRange, w.task.GetRewrite().GetPartitionDepth()) {
+		w.writeSegments(selectInRange(live, partition), partition, appliedSequence)
+	}
+}
+
+func (w *taskWriter) writeSegments(rows []testRow, hashRange *seguepb.HashRange, appliedSequence uint64) {
+	for part := range slices.Chunk(rows, int(w.task.GetTargetSegmentBytes()/testRowBytes)) {
 		segment := &seguepb.Segment{
 			Id: fmt.Sprintf(
 				"%s-%d",
@@ -149,7 +156,7 @@ func (w *taskWriter) writeRun(rows []testRow, tombstones map[uint64]uint64, appl
 				w.fileCount,
 			),
 			RowCount:               uint64(len(part)),
-			Range:                  w.task.GetShard().GetRange(),
+			Range:                  hashRange,
 			DeletesAppliedSequence: appliedSequence,
 			Files:                  []*seguepb.FileReference{w.writeFile(format.KindSegment, encodeRows(part))},
 		}

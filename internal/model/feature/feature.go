@@ -41,6 +41,8 @@ const (
 	Rehearsal
 	// Downgrade is the knowledge of a downgrading gate, and a log owner's refusal of newer records.
 	Downgrade
+	// PartitionedRuns is the field RewriteTask.partition_depth.
+	PartitionedRuns
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -74,6 +76,7 @@ var definitions = []struct {
 	{CompoundSearch, "compound_search", 0},
 	{Rehearsal, "rehearsal", 0},
 	{Downgrade, "downgrade", 0},
+	{PartitionedRuns, "partitioned_runs", 0},
 }
 
 // GetSupported returns the features of this binary.

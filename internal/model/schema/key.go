@@ -29,6 +29,20 @@ func OverlapsRange(left, right *seguepb.HashRange) bool {
 	return left.GetStart() < right.GetEnd() && right.GetStart() < left.GetEnd()
 }
 
+// BisectRange returns, in ascending order, the ranges that depth splits of a shard with hashRange give. A range of one
+// hash is not split.
+func BisectRange(hashRange *seguepb.HashRange, depth uint32) []*seguepb.HashRange {
+	start, end := hashRange.GetStart(), hashRange.GetEnd()
+	if depth == 0 || end-start < 2 {
+		return []*seguepb.HashRange{hashRange}
+	}
+	middle := (start + end) / 2
+	return append(
+		BisectRange(&seguepb.HashRange{Start: start, End: middle}, depth-1),
+		BisectRange(&seguepb.HashRange{Start: middle, End: end}, depth-1)...,
+	)
+}
+
 // Position orders the writes of one log: the chunk's sequence, then the row's index in the chunk.
 // A tombstone at position p covers the rows of its key with a position below p.
 type Position uint64

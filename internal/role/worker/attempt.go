@@ -57,6 +57,9 @@ func (a *attempt) prepareTask(ctx context.Context) error {
 	if a.task.GetRehearsal() != nil && a.task.GetRewrite() == nil {
 		return fmt.Errorf("%w: rehearsal is set, and the operation is no rewrite", ErrInvalidTask)
 	}
+	if depth := a.task.GetRewrite().GetPartitionDepth(); depth > maxPartitionDepth {
+		return fmt.Errorf("%w: partition_depth is %d, expected at most %d", ErrInvalidTask, depth, maxPartitionDepth)
+	}
 	if a.task.GetCollection().GetId() == 0 {
 		return fmt.Errorf("%w: collection.id is 0", ErrInvalidTask)
 	}

@@ -62,7 +62,7 @@ func (a *attempt) selectLiveRows(ctx context.Context, inputs []rewriteInput) ([]
 					liveRows = append(liveRows, uint32(row))
 				}
 			}
-			sources[index], input.source.liveRows = input.source, liveRows
+			sources[index], input.source.liveRows, input.source.keys = input.source, liveRows, &input.keys
 			return nil
 		})
 	})

@@ -30,6 +30,8 @@ type rowSource struct {
 	rowBytes int
 	// liveRows lists the rows to write, in ascending order.
 	liveRows []uint32
+	// keys is set only in a rewrite.
+	keys *column.Column
 	// vectors is indexed like segment.NewBatch. A scalar column's entry has Dimension 0.
 	vectors []column.Vectors
 	// readColumn returns a scalar column. Decoding one can copy it, so it is called only when the run

@@ -261,3 +261,58 @@ func TestACopyHasTheSameBytesInTheTasksCollection(t *testing.T) {
 		require.Equal(t, f.readFile(files[index]), f.readFile(copied))
 	}
 }
+
+func TestAPartitionedRewritePutsEachRowInASegmentOfItsHashRange(t *testing.T) {
+	f := newFlushedFixture(t, 16, 3000)
+	f.commitCodebook(embeddingFieldID, 20_000)
+	f.appendRecord(record.Insert, 3000, distinctKeyCount)
+	f.commitFlush()
+	f.template.TargetSegmentBytes = 32 << 10
+	task := f.newRewriteTask()
+	task.GetRewrite().PartitionDepth = 2
+	f.template.Inputs.Segments = f.runTask(task).GetSegments()
+	f.requireModelRows()
+	ranges := map[[2]uint64]bool{}
+	for _, stored := range f.template.GetInputs().GetSegments() {
+		ranges[[2]uint64{stored.GetRange().GetStart(), stored.GetRange().GetEnd()}] = true
+		keys := f.readSegment(stored).Keys()
+		for row := range keys.Len() {
+			require.True(t, schema.ContainsHash(stored.GetRange(), schema.HashKey(keys.Bytes(row))))
+		}
+		lists, _ := f.readLists(stored.GetIndexes()[0])
+		require.True(t, slices.IsSorted(lists))
+	}
+	const quarter = schema.HashSpace / 4
+	require.Equal(t, map[[2]uint64]bool{
+		{0, quarter}:               true,
+		{quarter, 2 * quarter}:     true,
+		{2 * quarter, 3 * quarter}: true,
+		{3 * quarter, 4 * quarter}: true,
+	}, ranges)
+
+	converted := f.commitRewrite(len(f.template.GetInputs().GetSegments()) - 1).GetSegments()
+	require.EqualValues(
+		t,
+		3*quarter,
+		converted[0].GetRange().GetStart(),
+		"a rewrite within a partition keeps its range",
+	)
+	require.Zero(t, f.commitRewrite(0).GetSegments()[0].GetRange().GetStart())
+	f.requireModelRows()
+
+	task = f.newRewriteTask()
+	task.GetRewrite().PartitionDepth = maxPartitionDepth + 1
+	_, err := f.worker.RunTask(t.Context(), task)
+	require.ErrorContains(t, err, "partition_depth is 5")
+}
+
+func TestALargeSampleOfNarrowRowsIsReadInLargeRanges(t *testing.T) {
+	const rowCount, sampleCount = 2_600_000, 320_000
+	narrowReads := planSample([]int{rowCount}, sampleCount, 512, columnartest.NewRandom(1))
+	require.LessOrEqual(t, len(narrowReads), rowCount*512/denseReadBytes+1)
+	require.Greater(
+		t,
+		len(planSample([]int{rowCount}, sampleCount, 3072, columnartest.NewRandom(1))),
+		minSampleRequests,
+	)
+}

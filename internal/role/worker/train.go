@@ -21,10 +21,12 @@ const (
 	minSampleRequests = 8192
 	maxAdjacentRows   = 32
 	// A sample of at least one in denseSampleRatio rows is read in ranges of up to denseReadBytes that
-	// include the rows between the sampled ones.
-	denseSampleRatio  = 4
-	denseReadBytes    = 4 << 20
-	sampleConcurrency = 48
+	// include the rows between the sampled ones. So is a sample whose sparse reads would start less than
+	// minSparseStrideBytes apart, because a request's latency exceeds the transfer time of those bytes.
+	denseSampleRatio     = 4
+	denseReadBytes       = 4 << 20
+	minSparseStrideBytes = 256 << 10
+	sampleConcurrency    = 48
 	// The pilot sample, which gives the mean, is about this many rows, from at least sampleConcurrency reads.
 	pilotRowCount = 8192
 )
@@ -46,7 +48,8 @@ func planSample(segmentRowCounts []int, sampleCount, rowBytes int, random *rand.
 		totalRowCount += rowCount
 	}
 	intervalCount, maxGap := min(sampleCount, max(minSampleRequests, sampleCount/maxAdjacentRows)), 1
-	if sampleCount*denseSampleRatio >= totalRowCount {
+	if sampleCount*denseSampleRatio >= totalRowCount ||
+		intervalCount > minSampleRequests && totalRowCount*rowBytes/intervalCount < minSparseStrideBytes {
 		intervalCount, maxGap = sampleCount, math.MaxInt
 	}
 	var reads []sampleRead
