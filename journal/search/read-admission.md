@@ -127,6 +127,38 @@ The full `overload` with both changes, twice on an AMD EPYC host of 32 cores, me
 On a saturated host, `headline --until restarted` with a million rows, 6 query nodes and 4,500 searches/s on 5 cores failed no search, after 21,232 retries (one run). The deferral has a price there: the p99 of a second with refusals
 was 1.2 to 3.1 s, while its median was 0.1 to 1.6 s. One queue would have a lower p99 and a higher median.
 
+## The excess of a burst is suspended
+
+The bound of the previous section refused reads in a burst of 1.3 times the capacity, and two tests that forbade this were replaced by weaker ones. They were not wrong, and are restored. The first 5 s of `headline` had 5,000 to 12,000 retries.
+
+A burst of 4 s must refuse nothing, and an overload of 20 s at the same ratio must answer no read after over 0.6 s. Both start alike, so no verdict *on arrival* meets both: 6 s of work that arrives in 4 s makes some read wait for 2 s.
+The verdict therefore comes later. The excess waits outside the queue, and is answered or refused once the overload has ended or lasted. A wrong guess of steep growth now refuses nothing either, so the ratio for an immediate refusal is 2 again.
+
+Each variant ran all simulation tests with 12 to 60 seeds.
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| The 9 s start with the first excess. | At 1.02 times the capacity, reads were suspended after 14 s and answered 5.8 s later. | They start with the queue's growth. |
+| They start with the backlog. | A proxy that still drained an earlier burst refused reads at a random peak. | They restart when the queue has halved. |
+| One more turn per 4 waiting reads, as before. | A proxy that resumed 4,000 reads put 800 on the nodes, where no order can change. The other proxy starved, and refused 65 to 3,900. | The square root. |
+| No bound while reads wait for 0.2 s on the nodes. | At 10 times the capacity, answers took 9.4 s. | Dropped. |
+| Suspended reads always count for the turns. | The first proxy that refused lost its share, so the other's queue stopped growing at 0.15 to 1.7 s. A decaying memory of the refused reads did not help. | They count unless the growth is steep. |
+| They never count. | The starved proxy refused 21,000 reads after a burst of 8 s, in 5 of 12 seeds. | The same. |
+| A surge starts at a ratio of 1.5 to 1.6. | A proxy measures the ratio of its own share. Each value refused reads at 1.5 in 10 to 18% of the seeds, or missed a surge of 1.8 in up to 35%. | 2. Steep growth keeps the answers fast without that verdict. |
+| Steep growth may start behind a long queue. | That proxy gave up its share for no gain in latency. | Only below 0.2 s. |
+
+The committed tests have one seed. With 40, the failing seeds are:
+
+| Test | Before | After |
+| --- | --- | --- |
+| No refusal in a stall or burst | 3, with the weaker test | 1, with both |
+| p99 of 50 ms at 1.8 times the capacity: only one proxy detects the growth, and the other keeps a queue of 0.1 s | 8 | 8 |
+| No failure after retries, in an overload of seconds | 18 | 10 |
+| The same in a slight overload after a surge | 6 | 3 |
+| Others | 1 | 1 |
+
+The price is the excess's own wait: up to 9 s, where one queue would give every read of a burst of 1.3 times for 8 s at most 2.4 s. A burst whose backlog stays below 0.45 s is unchanged.
+
 ## Limits
 
 - A proxy that cannot even refuse as fast as reads arrive delays all of them in its sockets. With 2 processors on a saturated host, 4 times the capacity delayed strong reads by 3.3 s before the deferral, and by 6.2 s with it (one run each).
@@ -143,15 +175,18 @@ was 1.2 to 3.1 s, while its median was 0.1 to 1.6 s. One queue would have a lowe
 A proxy has one queue for each collection's light reads, strong reads and scans. Each limits its running reads. The others wait, before they cost any ranking or call.
 
 - The limit starts at 64. It rises while reads wait, and falls, to at least 8, while the query nodes report queues that never empty. It also returns to 64 while reads that have their turn wait for one of the proxy's cores.
-- One more read runs for every 4 new ones that wait, so the proxy with the longest queue gets the largest share of the nodes.
+- One more read runs for every 4 new ones that wait, up to 4 times the square root of their number, so the proxy with the longest queue gets the largest share of the nodes.
 - A read that has no replica to ask, or whose last one has been silent for 1 s, does not count.
 - After a queue has been nonempty for 100 ms, its calls are hedged only if their node has been silent for 250 ms.
 
 | Load | Effect |
 | --- | --- |
 | A short burst, a restart or a stall | Reads wait in the order of arrival. |
-| An overload: the queue takes over 0.4 s, and grows by another eighth | The excess is refused, so answers take about 0.5 s. |
-| A *surge*: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms | The queue is cut to half of the limit until the ratio is below 1.3, and the excess is refused. The answers stay fast. |
+| The queue takes over 0.4 s, and grows by another eighth | Further reads are *excess*, so the others take about 0.5 s. |
+| *Steep* growth: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms, while the queue takes under 0.2 s | The queue is cut to half of the limit until the ratio is below 1.3. The rest is excess, and the other answers stay fast. |
+
+Excess reads are *suspended*. They return to the queue, in the order of arrival, when it has clearly shrunk. They are refused, with all further excess, if the overload is *sustained*: the queue has grown for 9 s,
+the ratio is clearly over 2 (a *surge*), or the collection has half of `--max-concurrent-reads`. A read whose timeout ends before those 9 s waits in order instead.
 
 A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
 An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.

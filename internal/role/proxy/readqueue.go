@@ -3,22 +3,21 @@ package proxy
 import (
 	"container/heap"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 // minBacklogAge is how long a queue must have been nonempty to have a backlog. Usual variations drain sooner.
 const minBacklogAge = 100 * time.Millisecond
 
 const (
-	// Once a read would take over maxOverloadWait, the queue may grow by one part in overloadSlackDivisor, and then refuses
-	// new reads. A longer queue that does not grow, as after a stall or with many synchronous clients, refuses none.
+	// Once a read would take over maxOverloadWait, the queue may grow by one part in overloadSlackDivisor, and further
+	// reads are excess. A longer queue that does not grow, as after a stall or with many synchronous clients, has none.
 	maxOverloadWait      = 400 * time.Millisecond
 	overloadSlackDivisor = 8
-	// The retry of a refused read is deferred instead: new reads overtake it for maxDeferral, or for a quarter of the time
+	// The retry of a refused read is deferred if it is excess: new reads overtake it for maxDeferral, or for a quarter of the time
 	// until its deadline. Only the excess of an overload is thus slow, and an SDK does not use up its attempts.
 	maxDeferral = 2 * time.Second
 	// Any read is refused if the queue takes more than maxQueueWait, or 3/4 of the time until its deadline.
@@ -28,13 +27,14 @@ const (
 // A waiting read starts only if it has minRemainingRatio times the mean duration of the running reads left.
 const minRemainingRatio = 2
 
-// One more read may run for every waitingReadsPerTurn that wait. The proxy with the longest queue thus gets the largest
-// share of the nodes, and a backlog, whose latency is high anyway, has enough reads in flight for descheduled processes.
-const waitingReadsPerTurn = 4
+// One more read may run for every waitingReadsPerTurn that wait, up to turnsPerRoot times the square root of their number.
+// The proxy with the longest queue thus gets the largest share of the nodes, and a backlog has enough reads in flight for
+// descheduled processes. Most of a long queue stays in the proxy, which can still change its order.
+const waitingReadsPerTurn, turnsPerRoot = 4, 4
 
 var (
-	errSurge = fmt.Errorf("%w: the collection gets over %g times the reads that it answers; retry after a backoff",
-		errReadOverload, surgeEndRatio)
+	errSurge = fmt.Errorf("%w: the collection gets more reads than it can answer; retry after a backoff",
+		errReadOverload)
 	errQueueTooLong = fmt.Errorf("%w: the collection's queue is too long; retry after a backoff",
 		errReadOverload)
 )
@@ -49,9 +49,12 @@ type readQueue struct {
 	limit        concurrencyLimit
 	rates        rateMeter
 	runningCount int
-	waiting      ticketHeap
+	// suspended holds the excess of a burst, which gets no turn until overload has ended.
+	waiting, suspended ticketHeap
+	overload           overload
 	// maxReadCount bounds the running and the undeferred reads while they take over maxOverloadWait, and is 0 otherwise.
 	maxReadCount int
+	nextSequence uint64
 }
 
 // hasBacklog reports whether reads have been waiting for minBacklogAge without interruption.
@@ -60,7 +63,8 @@ func (q *readQueue) hasBacklog(now time.Duration) bool {
 	return start != 0 && now-start >= minBacklogAge
 }
 
-// addRead starts, queues or refuses a read. Unless it returns an error, the caller must call removeRead.
+// addRead starts, queues or refuses a read. Unless it returns an error, the caller must call removeRead. A read that exceeds
+// the queue's bound is refused in a sustained overload. In a burst it is suspended, or waits in order if its timeout is short.
 func (q *readQueue) addRead(
 	ticket *queueTicket,
 	isRetry bool,
@@ -71,51 +75,83 @@ func (q *readQueue) addRead(
 	if !isRetry {
 		q.rates.countArrival()
 	}
-	if q.waiting.Len() == 0 && q.runningCount < q.limit.getCount() {
+	if !q.overload.isActive && q.waiting.Len() == 0 && q.runningCount < q.limit.getCount() {
+		q.overload.startTime = now
 		q.runningCount++
 		ticket.state = ticketRunning
 		return false, nil
 	}
-	var deferral time.Duration
-	timeout := max(deadline-now, 0)
-	if err := q.checkOverloadLocked(); err != nil {
-		if !isRetry {
-			return false, err
-		}
-		deferral = min(maxDeferral, timeout/4)
+	isExcess := q.isFullLocked()
+	if isExcess {
+		q.overload.recordExcess(q.getReadCountLocked(), now)
+		q.overload.isSustained = q.overload.isSustained || ticket.exceedsShare
 	}
-	if q.rates.estimateWaitTime(q.waiting.Len()+q.runningCount) > min(maxQueueWait, timeout*3/4-deferral) {
+	q.updateOverloadLocked(now)
+	defer q.startReadsLocked(now)
+	ticket.deadline = deadline
+	timeout := max(deadline-now, 0)
+	target, precedingCount, deferral := &q.waiting, q.waiting.Len()+q.runningCount, time.Duration(0)
+	switch {
+	case !isExcess:
+	case isRetry && !ticket.exceedsShare:
+		deferral = min(maxDeferral, timeout/4)
+	case q.rates.isSurge:
+		return false, errSurge
+	case q.overload.isSustained:
+		return false, errQueueTooLong
+	case q.overload.canSuspend(ticket):
+		target, precedingCount = &q.suspended, 0
+	}
+	if q.rates.estimateWaitTime(precedingCount) > min(maxQueueWait, timeout*3/4-deferral) {
 		return false, errQueueTooLong
 	}
-	if q.waiting.Len() == 0 {
-		q.backlogStart.Store(int64(max(now, 1)))
-	}
-	ticket.deadline, ticket.dueTime, ticket.isDeferred = deadline, now+deferral, deferral > 0
-	heap.Push(&q.waiting, ticket)
-	q.startReadsLocked(now)
+	q.backlogStart.CompareAndSwap(0, int64(max(now, 1)))
+	ticket.dueTime, ticket.isDeferred, ticket.sequence = now+deferral, deferral > 0, q.nextSequence
+	q.nextSequence++
+	heap.Push(target, ticket)
 	return true, nil
 }
 
-// getSurgeLength returns the number of reads that may wait during a surge, without the deferred ones.
-func (q *readQueue) getSurgeLength() int { return q.limit.getCount() / 2 }
+// getReadCountLocked returns the queue's length: the running reads, and the waiting ones that are not deferred.
+func (q *readQueue) getReadCountLocked() int { return q.runningCount + q.waiting.undeferredCount }
 
-// checkOverloadLocked returns an error if a new read must not wait.
-func (q *readQueue) checkOverloadLocked() error {
-	waitingCount := q.waiting.undeferredCount
-	readCount := waitingCount + q.runningCount
+// getShortLength returns the number of undeferred reads that may wait while the queue grows steeply.
+func (q *readQueue) getShortLength() int { return q.limit.getCount() / 2 }
+
+// isFullLocked reports whether a new read exceeds the queue's bound.
+func (q *readQueue) isFullLocked() bool {
+	readCount := q.getReadCountLocked()
 	switch {
-	case waitingCount < q.getSurgeLength():
+	case q.waiting.undeferredCount < q.getShortLength():
 		q.maxReadCount = 0
-	case q.rates.isSurge:
-		return errSurge
+	case q.rates.isSteep || q.rates.isSurge:
+		return true
 	case q.rates.estimateWaitTime(readCount) <= maxOverloadWait:
 		q.maxReadCount = 0
 	case q.maxReadCount == 0:
 		q.maxReadCount = readCount + readCount/overloadSlackDivisor
-	case readCount >= q.maxReadCount:
-		return errQueueTooLong
 	}
-	return nil
+	return q.maxReadCount > 0 && readCount >= q.maxReadCount
+}
+
+// updateOverloadLocked resumes the suspended reads at the end of an overload, and refuses them once it is sustained.
+func (q *readQueue) updateOverloadLocked(now time.Duration) {
+	q.overload.recordLength(q.getReadCountLocked(), now)
+	switch o := &q.overload; {
+	case !o.isActive:
+	case o.hasEnded(q.getReadCountLocked(), now):
+		*o, q.maxReadCount = overload{startTime: now}, 0
+		if q.suspended.Len() > 0 {
+			// The resumed reads change this proxy's share of the nodes.
+			q.rates = rateMeter{startTime: now}
+		}
+		for q.suspended.Len() > 0 {
+			heap.Push(&q.waiting, heap.Pop(&q.suspended))
+		}
+	case q.rates.isSurge || now-o.startTime > maxBurstDuration || o.isSustained:
+		o.isSustained = true
+		q.suspended.refuseOldest(q.suspended.Len())
+	}
 }
 
 // removeRead ends the wait or the turn of a read, and starts others. It does nothing if the read has neither.
@@ -124,34 +160,64 @@ func (q *readQueue) removeRead(ticket *queueTicket, load nodeLoad, isProxyBusy b
 	defer q.mutex.Unlock()
 	switch ticket.state {
 	case ticketWaiting:
-		heap.Remove(&q.waiting, ticket.index)
+		heap.Remove(ticket.heap, ticket.index)
 	case ticketRunning:
-		wasSurge := q.rates.isSurge
+		wasSteep := q.rates.isSteep
 		q.limit.update(load, isProxyBusy, q.runningCount, q.waiting.Len())
-		q.rates.countCompletion(q.waiting.Len() == 0, q.waiting.undeferredCount, load.waitTime, now)
+		q.rates.countCompletion(q.waiting.Len() == 0, q.waiting.undeferredCount+q.suspended.Len(), load.waitTime, now)
 		q.runningCount--
-		if q.rates.isSurge && !wasSurge {
-			// These reads have arrived while the surge was measured, and would delay every answer until they have run.
-			q.waiting.refuseOldest(q.waiting.undeferredCount - q.getSurgeLength())
+		if q.rates.isSteep && !wasSteep {
+			q.shortenLocked(now)
 		}
 	}
 	ticket.state = ticketIdle
+	q.updateOverloadLocked(now)
 	q.startReadsLocked(now)
 }
 
+// shortenLocked makes excess of the reads that have queued while the growth was measured. They would delay every answer.
+func (q *readQueue) shortenLocked(now time.Duration) {
+	excess := q.waiting.takeOldest(q.waiting.undeferredCount - q.getShortLength())
+	q.overload.recordExcess(q.getReadCountLocked(), now)
+	for _, ticket := range excess {
+		if q.rates.isSurge || q.overload.canSuspend(ticket) {
+			heap.Push(&q.suspended, ticket)
+		} else {
+			heap.Push(&q.waiting, ticket)
+		}
+	}
+}
+
+// getTurnCountLocked returns the number of reads that may run. In steep growth, the nodes' queues must stay short too.
+func (q *readQueue) getTurnCountLocked() int {
+	waitingCount := q.waiting.undeferredCount
+	if !q.rates.isSteep {
+		waitingCount += q.suspended.Len()
+	}
+	return q.limit.getCount() + min(
+		waitingCount/waitingReadsPerTurn,
+		int(turnsPerRoot*math.Sqrt(float64(waitingCount))),
+	)
+}
+
 func (q *readQueue) startReadsLocked(now time.Duration) {
-	for q.waiting.Len() > 0 && q.runningCount < q.limit.getCount()+q.waiting.undeferredCount/waitingReadsPerTurn {
+	for q.waiting.Len() > 0 && q.runningCount < q.getTurnCountLocked() {
 		next := heap.Pop(&q.waiting).(*queueTicket)
-		// Such a read is left to time out. If the capacity has fallen since the queue was filled, each read at its head is
+		// Such a read times out. If the capacity has fallen since the queue was filled, each read at its head is
 		// about to expire, and starting those would waste all of the capacity.
 		if next.deadline-now < minRemainingRatio*q.rates.estimateWaitTime(q.runningCount) {
+			next.endWait(ticketExpired)
 			continue
 		}
-		next.state, next.turnTime = ticketRunning, now
+		// A new read waits for longer because of this one, which is no growth of the queue.
+		if next.isDeferred && q.maxReadCount > 0 {
+			q.maxReadCount++
+		}
+		next.turnTime = now
 		q.runningCount++
-		syncutil.Notify(next.wake)
+		next.endWait(ticketRunning)
 	}
-	if q.waiting.Len() == 0 && q.backlogStart.Load() != 0 {
+	if q.waiting.Len()+q.suspended.Len() == 0 && q.backlogStart.Load() != 0 {
 		q.backlogStart.Store(0)
 	}
 }

@@ -3,7 +3,6 @@ package proxy
 import (
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"testing"
 	"time"
 
@@ -43,8 +42,8 @@ type simulation struct {
 type simulatedProxy struct {
 	queue   readQueue
 	refused refusedReads
-	// Each of these lists is in the order of dueTime.
-	waiting, deferred []*simulatedRead
+	// notified has the reads whose wait has ended, and that have not continued yet.
+	notified []*simulatedRead
 }
 
 type simulatedNode struct {
@@ -102,26 +101,18 @@ func (s *simulation) scheduleEvent(delay time.Duration, event func()) {
 
 func (s *simulation) sendRead(r *simulatedRead) {
 	deadline := r.arrivalTime + simulatedTimeout
+	r.ticket.waiter = r
+	defer s.resumeReads(r.proxy)
 	isWaiting, err := r.proxy.queue.addRead(&r.ticket, r.proxy.refused.takeHash(r.hash), s.now, deadline)
 	r.period.hasSurge = r.period.hasSurge || r.proxy.queue.rates.isSurge
-	switch {
-	case isWaiting && r.ticket.isDeferred:
-		index := sort.Search(len(r.proxy.deferred), func(index int) bool {
-			return r.proxy.deferred[index].ticket.dueTime > r.ticket.dueTime
-		})
-		r.proxy.deferred = slices.Insert(r.proxy.deferred, index, r)
-		s.startWaitingReads(r.proxy)
-		return
-	case isWaiting:
-		r.proxy.waiting = append(r.proxy.waiting, r)
-		s.startWaitingReads(r.proxy)
-		return
-	case err == nil:
+	if err != nil {
+		s.refuseRead(r)
+	} else if !isWaiting {
 		s.startCalls(r)
-		return
 	}
-	s.refuseRead(r)
 }
+
+func (r *simulatedRead) notifyWaitEnd() { r.proxy.notified = append(r.proxy.notified, r) }
 
 func (s *simulation) refuseRead(r *simulatedRead) {
 	r.proxy.refused.addHash(r.hash)
@@ -172,17 +163,12 @@ func (s *simulation) finishRead(r *simulatedRead) {
 		r.period.failureCount++
 	}
 	r.proxy.queue.removeRead(&r.ticket, r.load, false, s.now)
-	s.startWaitingReads(r.proxy)
+	s.resumeReads(r.proxy)
 }
 
-func (s *simulation) startWaitingReads(proxy *simulatedProxy) {
-	proxy.waiting, proxy.deferred = s.resumeReads(proxy.waiting), s.resumeReads(proxy.deferred)
-}
-
-// resumeReads returns the reads that still wait.
-func (s *simulation) resumeReads(reads []*simulatedRead) []*simulatedRead {
-	for ; len(reads) > 0 && reads[0].ticket.state != ticketWaiting; reads = reads[1:] {
-		switch r := reads[0]; r.ticket.state {
+func (s *simulation) resumeReads(proxy *simulatedProxy) {
+	for _, r := range proxy.notified {
+		switch r.ticket.state {
 		case ticketRunning:
 			s.startCalls(r)
 		case ticketRefused:
@@ -191,7 +177,7 @@ func (s *simulation) resumeReads(reads []*simulatedRead) []*simulatedRead {
 			r.period.failureCount++
 		}
 	}
-	return reads
+	proxy.notified = proxy.notified[:0]
 }
 
 // runFor offers loadFactor times the capacity. The result is complete once a later period has drained the queues.

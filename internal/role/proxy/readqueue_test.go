@@ -105,6 +105,42 @@ func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
 	}
 }
 
+func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 2000)
+	periods := []*simulatedPeriod{
+		s.runFor(time.Second, 0.8),
+		s.runFor(4*time.Second, 1.5),
+		s.runFor(12*time.Second, 0.8),
+	}
+	for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
+		s.getSpeed = func(int) float64 { return 0 }
+		periods = append(periods, s.runFor(stall, 0.8))
+		s.getSpeed = func(int) float64 { return 1 }
+		periods = append(periods, s.runFor(5*stall, 0.8))
+	}
+	// A descheduled client sends the reads of one second at once.
+	periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
+	s.runFor(time.Second, 0)
+	for index, period := range periods {
+		assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
+	}
+}
+
+func TestBurstOfEightSecondsRefusesNoRead(t *testing.T) {
+	for _, capacity := range []float64{200, 2000, 10_000} {
+		s := newSimulation(t, 2, 6, capacity)
+		s.runFor(time.Second, 0.8)
+		burst, recovery := s.runFor(8*time.Second, 1.3), s.runFor(15*time.Second, 0.8)
+		s.runFor(time.Second, 0)
+		assert.Zero(
+			t,
+			burst.refusalCount+burst.failureCount+recovery.refusalCount+recovery.failureCount,
+			"capacity %g",
+			capacity,
+		)
+	}
+}
+
 func TestStallOrShortBurstRefusesNoRead(t *testing.T) {
 	s := newSimulation(t, 2, 6, 2000)
 	periods := []*simulatedPeriod{
@@ -139,6 +175,14 @@ func TestSlightOverloadAfterASurgeFailsNoRetriedRead(t *testing.T) {
 }
 
 // The new proxy's first reads wait behind those of the other, so it answers far fewer reads than it gets.
+func TestProxyThatStartsDuringABacklogRefusesNoRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 2000)
+	s.activeProxyCount = 1
+	s.runFor(4*time.Second, 1.5)
+	s.activeProxyCount = 2
+	assert.Zero(t, s.runFor(5*time.Second, 1).refusalCount)
+}
+
 func TestProxyThatStartsDuringABacklogDetectsNoSurgeAndFailsNoRetriedRead(t *testing.T) {
 	s := newSimulation(t, 2, 6, 2000)
 	s.activeProxyCount, s.hasRetries = 1, true
@@ -398,4 +442,19 @@ func TestBacklogLeavesHedgesOnlyToALongSilence(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, testCase.isHedged, len(r.calls) == 2, "%+v", testCase)
 	}
+}
+
+func TestExcessReadIsRefusedOnceItsCollectionHasHalfOfTheReadLimit(t *testing.T) {
+	var queue readQueue
+	queue.rates.isSteep = true
+	tickets := make([]queueTicket, 4*defaultReadLimit)
+	for index := range tickets {
+		_, err := queue.addRead(&tickets[index], false, 0, time.Minute)
+		require.NoError(t, err)
+	}
+	require.Positive(t, queue.suspended.Len())
+	_, err := queue.addRead(&queueTicket{exceedsShare: true}, true, 0, time.Minute)
+	require.ErrorIs(t, err, errQueueTooLong)
+	assert.Equal(t, ticketRefused, tickets[len(tickets)-1].state)
+	assert.Zero(t, queue.suspended.Len())
 }

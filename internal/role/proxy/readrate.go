@@ -8,13 +8,16 @@ import (
 )
 
 const (
-	// A surge begins when new reads arrive at over surgeStartRatio times the rate at which reads finish, by a margin of
-	// surgeDeviationCount standard deviations of their number. It lasts while the ratio exceeds surgeEndRatio.
-	surgeStartRatio, surgeEndRatio = 1.4, 1.3
-	surgeDeviationCount            = 4
-	// A surge begins only while reads wait for less than maxSurgeWait on the nodes. Otherwise this proxy or another has a
-	// long queue already, and refusals would keep no latency low.
-	maxSurgeWait = 100 * time.Millisecond
+	// A queue grows steeply if new reads arrive at over steepStartRatio times the rate at which reads finish, by a margin of
+	// deviationCount standard deviations of their number. Over surgeStartRatio, that is a surge. Both last while the ratio
+	// exceeds steepEndRatio.
+	steepStartRatio, surgeStartRatio, steepEndRatio = 1.4, 2, 1.3
+	deviationCount                                  = 4
+	// Growth that is no surge counts as steep only if it is detected while the queue takes under maxSteepStartWait.
+	maxSteepStartWait = 200 * time.Millisecond
+	// Either begins only while reads wait for less than maxNodeWait on the nodes. Otherwise this proxy or another has a
+	// long queue already, and a short one here would keep no latency low.
+	maxNodeWait = 100 * time.Millisecond
 	// Each verdict needs windowCount consecutive windows. One stall, of any process and of any length, affects at most two.
 	windowCount = 3
 	// A window lasts for minWindowDuration and minWindowCompletions, and until it has counted half of the queue's length.
@@ -34,13 +37,13 @@ type rateWindow struct {
 	wasEmpty bool
 }
 
-// rateMeter compares the arrivals of a readQueue with its completions. It tells an overload that the queue can absorb
-// from a surge, in which it would only delay every answer.
+// rateMeter compares the arrivals of a readQueue with its completions. It tells growth that the queue can absorb in
+// the order of arrival from steep growth, in which that would delay every answer.
 type rateMeter struct {
-	isSurge bool
-	// surgeCapacity is the completion rate per second at the start of the surge. Later, a proxy with a long queue may take
-	// this one's share of the nodes, which must not prolong the surge.
-	surgeCapacity float64
+	isSteep, isSurge bool
+	// startCapacity is the completion rate per second at the start of the steep growth. Later, a proxy with a long queue may
+	// take this one's share of the nodes, which must not prolong it.
+	startCapacity float64
 
 	startTime time.Duration
 	current   rateWindow
@@ -61,30 +64,50 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime
 	}
 	copy(m.recent[1:], m.recent[:])
 	m.recent[0], m.current, m.startTime = m.current, rateWindow{}, now
-	if m.isSurge {
-		m.isSurge = slices.ContainsFunc(m.recent[:], m.continuesSurge)
-		return
+	var minCapacity float64
+	if m.isSteep {
+		minCapacity = m.startCapacity
+	} else {
+		m.startCapacity = m.getCompletionRate()
+		m.isSteep = m.exceedsRatio(steepStartRatio, 0) &&
+			float64(waitingCount) < m.startCapacity*maxSteepStartWait.Seconds()
 	}
-	var arrivalCount, completionCount, seconds float64
-	for _, window := range m.recent {
-		if !window.permitsSurge() {
-			return
+	m.isSurge = m.isSurge || m.exceedsRatio(surgeStartRatio, minCapacity)
+	continues := slices.ContainsFunc(m.recent[:], m.continuesGrowth)
+	m.isSteep, m.isSurge = (m.isSteep || m.isSurge) && continues, m.isSurge && continues
+}
+
+// exceedsRatio reports whether the arrivals exceed ratio times the completions in each recent window, and clearly in all.
+// Completions count with at least minCapacity per second.
+func (m *rateMeter) exceedsRatio(ratio, minCapacity float64) bool {
+	var arrivalCount, completionCount float64
+	for _, w := range m.recent {
+		if float64(w.arrivalCount) <= ratio*w.getCapacity(minCapacity) ||
+			w.nodeWaitSum >= maxNodeWait*time.Duration(w.completionCount) {
+			return false
 		}
-		arrivalCount += float64(window.arrivalCount)
-		completionCount += float64(window.completionCount)
-		seconds += window.duration.Seconds()
+		arrivalCount += float64(w.arrivalCount)
+		completionCount += w.getCapacity(minCapacity)
 	}
-	m.isSurge = arrivalCount-surgeDeviationCount*math.Sqrt(arrivalCount) > surgeStartRatio*completionCount
-	m.surgeCapacity = completionCount / seconds
+	return arrivalCount-deviationCount*math.Sqrt(arrivalCount) > ratio*completionCount
 }
 
-func (w rateWindow) permitsSurge() bool {
-	return float64(w.arrivalCount) > surgeStartRatio*float64(w.completionCount) &&
-		w.nodeWaitSum < maxSurgeWait*time.Duration(w.completionCount)
+func (m *rateMeter) getCompletionRate() float64 {
+	var completionCount, seconds float64
+	for _, w := range m.recent {
+		completionCount += float64(w.completionCount)
+		seconds += w.duration.Seconds()
+	}
+	return completionCount / seconds
 }
 
-func (m *rateMeter) continuesSurge(w rateWindow) bool {
-	return float64(w.arrivalCount) > surgeEndRatio*max(float64(w.completionCount), m.surgeCapacity*w.duration.Seconds())
+func (m *rateMeter) continuesGrowth(w rateWindow) bool {
+	return float64(w.arrivalCount) > steepEndRatio*w.getCapacity(m.startCapacity)
+}
+
+// getCapacity returns the number of completions, or that at minRate per second if it is greater.
+func (w rateWindow) getCapacity(minRate float64) float64 {
+	return max(float64(w.completionCount), minRate*w.duration.Seconds())
 }
 
 // estimateWaitTime returns the time in which readCount reads finish at the median recent rate, or 0 if that is unknown.

@@ -3,8 +3,6 @@ package proxy
 import (
 	"container/heap"
 	"time"
-
-	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 type ticketState uint8
@@ -13,28 +11,39 @@ const (
 	ticketIdle ticketState = iota
 	ticketWaiting
 	ticketRunning
-	// ticketRefused follows ticketWaiting at the start of a surge.
+	// ticketRefused and ticketExpired end a wait without a turn.
 	ticketRefused
+	ticketExpired
 )
 
-// queueTicket is the state of one read in a readQueue, whose mutex guards it until wake is notified.
+// queueTicket is the state of one read in a readQueue, whose mutex guards it until waiter is notified.
 type queueTicket struct {
-	// wake is notified when a waiting read may start or is refused.
-	wake       chan struct{}
+	waiter     ticketWaiter
 	state      ticketState
 	isDeferred bool
-	// index is the position in the ticketHeap, and sequence the order of arrival.
+	// exceedsShare is set if the collection has half of Config.MaxConcurrentReads. The rest is for reads that are no excess.
+	exceedsShare bool
+	// index is the position in heap, and sequence the order of arrival.
+	heap     *ticketHeap
 	index    int
 	sequence uint64
 	// dueTime is the arrival time plus the deferral. turnTime is when a read that has waited got its turn.
 	deadline, dueTime, turnTime time.Duration
 }
 
+// ticketWaiter is notified under the queue's mutex, and must not block.
+type ticketWaiter interface{ notifyWaitEnd() }
+
+func (t *queueTicket) endWait(state ticketState) {
+	if t.state = state; t.waiter != nil {
+		t.waiter.notifyWaitEnd()
+	}
+}
+
 // ticketHeap orders the waiting reads by dueTime. It implements heap.Interface.
 type ticketHeap struct {
 	tickets         []*queueTicket
 	undeferredCount int
-	nextSequence    uint64
 }
 
 func (h *ticketHeap) Len() int { return len(h.tickets) }
@@ -51,9 +60,8 @@ func (h *ticketHeap) Swap(leftIndex, rightIndex int) {
 
 func (h *ticketHeap) Push(value any) {
 	ticket := value.(*queueTicket)
-	ticket.state, ticket.index, ticket.sequence = ticketWaiting, len(h.tickets), h.nextSequence
+	ticket.state, ticket.heap, ticket.index = ticketWaiting, h, len(h.tickets)
 	h.tickets = append(h.tickets, ticket)
-	h.nextSequence++
 	if !ticket.isDeferred {
 		h.undeferredCount++
 	}
@@ -69,19 +77,24 @@ func (h *ticketHeap) Pop() any {
 	return ticket
 }
 
-// refuseOldest refuses refusalCount of the reads that are not deferred.
-func (h *ticketHeap) refuseOldest(refusalCount int) {
+// takeOldest removes ticketCount of the tickets that are not deferred.
+func (h *ticketHeap) takeOldest(ticketCount int) (oldest []*queueTicket) {
 	var deferred []*queueTicket
-	for refusalCount > 0 {
+	for len(oldest) < ticketCount {
 		if ticket := heap.Pop(h).(*queueTicket); ticket.isDeferred {
 			deferred = append(deferred, ticket)
 		} else {
-			ticket.state = ticketRefused
-			syncutil.Notify(ticket.wake)
-			refusalCount--
+			oldest = append(oldest, ticket)
 		}
 	}
 	for _, ticket := range deferred {
 		heap.Push(h, ticket)
+	}
+	return oldest
+}
+
+func (h *ticketHeap) refuseOldest(refusalCount int) {
+	for _, ticket := range h.takeOldest(refusalCount) {
+		ticket.endWait(ticketRefused)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 func (r *read) getQueue() *readQueue { return &r.admittedRoute.queues[r.class] }
@@ -14,7 +16,8 @@ func (r *read) getQueue() *readQueue { return &r.admittedRoute.queues[r.class] }
 func (r *read) enterQueue() (isWaiting bool, err error) {
 	queue := r.getQueue()
 	isRetry := queue.backlogStart.Load() != 0 && r.reader.refusedReads.takeHash(r.hashRequest())
-	r.ticket.wake = r.wake
+	r.ticket.waiter = r
+	r.ticket.exceedsShare = r.admittedRoute.readWeight.Load() > r.reader.inFlight.Capacity/2
 	isWaiting, err = queue.addRead(&r.ticket, isRetry, readClock(), r.deadline)
 	if err != nil {
 		r.reader.refusedReads.addHash(r.hashRequest())
@@ -33,18 +36,24 @@ func (r *read) hashRequest() uint64 {
 	return xxhash.Sum64(encoded)
 }
 
+func (r *read) notifyWaitEnd() { syncutil.Notify(r.wake) }
+
 func (r *read) waitForTurn(ctx context.Context) error {
 	r.timer.Reset(r.deadline - readClock())
 	defer r.timer.Stop()
+	state := ticketExpired
 	select {
 	case <-r.wake:
+		state = r.ticket.state
 	case <-r.timer.C:
-		return fmt.Errorf("%w: the read has waited for earlier reads of collection %q",
-			errReadTimeout, r.admittedRoute.collection.GetName())
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if r.ticket.state == ticketRefused {
+	switch state {
+	case ticketExpired:
+		return fmt.Errorf("%w: the read has waited for earlier reads of collection %q",
+			errReadTimeout, r.admittedRoute.collection.GetName())
+	case ticketRefused:
 		r.reader.refusedReads.addHash(r.hashRequest())
 		return errSurge
 	}
