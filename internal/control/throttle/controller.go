@@ -61,7 +61,7 @@ type pause struct {
 func NewController() *Controller {
 	return &Controller{rate: initialRate, stepsSinceDecrease: math.Inf(1), signals: [...]signal{
 		{name: "search latency", margin: 100},
-		{name: "PUT latency", margin: 20_000},
+		{name: "PUT latency", margin: 12_000, measuresQueue: true},
 		{name: "store errors", margin: 0.005, holdSteps: errorHoldSteps},
 	}}
 }
@@ -92,13 +92,14 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 		}
 	}
 	c.stepsSinceDecrease++
+	followsDecrease := c.stepsSinceDecrease <= 2*phaseSteps
 	switch signal := &c.signals[slowest]; {
 	case c.pause.remainingSteps > 0:
 		c.continuePause()
 	case signal.slowStepCount == 0:
 		c.followDemand(observation, stepThroughput)
-	case signal.slowStepCount < phaseSteps:
-	case c.stepsSinceDecrease <= 2*phaseSteps:
+	case signal.slowStepCount < phaseSteps && (!signal.showsQueue() || followsDecrease):
+	case followsDecrease:
 		c.pause = pause{signal: signal, slowMean: signal.mean, remainingSteps: phaseSteps, holdSteps: signal.holdSteps}
 	default:
 		c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, signal.floor), 0
