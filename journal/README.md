@@ -65,6 +65,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [One log at 25,000 768-d rows/s](log/log-throughput.md)
 - [Segment version 2: Parquet that is searched in place](log/segment-format.md)
 - [A log owner that alone has lost the bucket](log/stalled-log-owner.md)
+- [Copies of small chunks instead of a second PUT in sequence](log/chunk-copies.md)
 - [Stores that differ from S3](log/store-differences.md)
 - [What proves a success of the store](log/store-verification.md)
 - [Batching the writes of a busy log](log/write-batching.md)

@@ -66,8 +66,9 @@ func (p *process) readProgress(ctx context.Context, name string) (*seguepb.Bucke
 	return progress, nil
 }
 
-// checkLogEnd returns catalog.ErrOutdatedBucket if the log's stored end, its chunks and its trim point are all below
-// endSequence. The stored end alone shows the next owner that chunks are lost, and their repair needs running nodes.
+// checkLogEnd returns catalog.ErrOutdatedBucket if the log's stored end, its chunks, their copies and its trim point
+// are all below endSequence. The stored end alone shows the next owner that chunks are lost, and their repair needs
+// running nodes.
 func (p *process) checkLogEnd(ctx context.Context, log uint32, endSequence uint64) error {
 	storedEnd, err := p.env.Catalog.ReadLogEnd(ctx, log)
 	if err != nil || max(storedEnd, 1) >= endSequence {
@@ -76,6 +77,9 @@ func (p *process) checkLogEnd(ctx context.Context, log uint32, endSequence uint6
 	lastSequence := endSequence - 1
 	chunks, err := p.env.Catalog.ListChunks(ctx, log, lastSequence, 1)
 	if err != nil || len(chunks) > 0 {
+		return err
+	}
+	if hasCopy, err := p.env.Catalog.HasChunkCopy(ctx, log, lastSequence); err != nil || hasCopy {
 		return err
 	}
 	trimPoint, err := p.env.Catalog.ReadTrimPoint(ctx, log)

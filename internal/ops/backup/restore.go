@@ -122,7 +122,7 @@ func createRecord(ctx context.Context, bucket objstore.Store, key string, data [
 
 // checkRestoreTarget accepts a bucket without the objects of a cluster, or with an unfinished restore of image.
 func checkRestoreTarget(ctx context.Context, bucket objstore.Store, image *descriptor) error {
-	prefixes := []string{catalog.ClusterKey, catalog.ShadowsPrefix, catalog.LogsPrefix}
+	prefixes := []string{catalog.ClusterKey, catalog.ShadowsPrefix, catalog.LogsPrefix, catalog.ChunkCopiesPrefix}
 	directory, _, err := objstore.Read(ctx, bucket, catalog.DirectoryKey)
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err

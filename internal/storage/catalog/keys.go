@@ -32,7 +32,7 @@ func FormatLogPrefix(log uint32) string { return fmt.Sprintf("%s%d/", LogsPrefix
 
 // FormatChunkKey returns the key of a chunk. Key order is sequence order.
 func FormatChunkKey(log uint32, sequence uint64) string {
-	return fmt.Sprintf("%s%016d", FormatLogPrefix(log), sequence)
+	return formatSequenceKey(FormatLogPrefix(log), sequence)
 }
 
 // ParseChunkKey returns the sequence of a chunk's key.

@@ -12,7 +12,7 @@ import (
 
 // A stored end states that every chunk below it has existed. That reveals the loss of a log's last chunks.
 //
-// An owner stores an end for each chunk, and a versioned bucket slows down with the versions of one key. So a log's
+// An owner stores an end for each large chunk, and a versioned bucket slows down with the versions of one key. So a log's
 // main counter gets only a writer's first end in each span of logEndSpan sequences. The counter of that span gets
 // the others.
 
@@ -62,6 +62,8 @@ type LogEndWriter struct {
 	log     uint32
 	// main and span have the last version of each counter, which saves a read before a write.
 	main, span atomic.Pointer[storedCounter]
+	// hasStoredEnd is set once the main counter has this writer's first end.
+	hasStoredEnd atomic.Bool
 }
 
 type storedCounter struct {
@@ -69,29 +71,46 @@ type storedCounter struct {
 	stored storedRecord
 }
 
+func (c *storedCounter) getValue() uint64 { return c.stored.record.(*seguepb.CounterRecord).GetValue() }
+
 // NewLogEndWriter returns a writer that has stored no end.
 func (c *Catalog) NewLogEndWriter(log uint32) *LogEndWriter {
 	return &LogEndWriter{catalog: c, log: log}
 }
 
-// LoadSpanCounter reads the counter that a predecessor has left for the span of end. Its first write then needs one
-// request, instead of a conflict, two reads and a second write.
+// LoadMainCounter reads the counter that a predecessor has left. Its first write then needs one request, instead of
+// a conflict, two reads and a second write.
+func (w *LogEndWriter) LoadMainCounter(ctx context.Context) {
+	w.loadCounter(ctx, &w.main, locateLogEnd(w.log))
+}
+
+// LoadSpanCounter is LoadMainCounter for the counter of the span of end.
 func (w *LogEndWriter) LoadSpanCounter(ctx context.Context, end uint64) {
 	at := locateSpanEnd(w.log, end)
-	if stored, err := w.catalog.load(ctx, at); err == nil {
-		w.span.CompareAndSwap(nil, &storedCounter{at, stored})
+	// A span has no counter before the main counter has reached it.
+	if main := w.main.Load(); main == nil || at == locateSpanEnd(w.log, main.getValue()) {
+		w.loadCounter(ctx, &w.span, at)
+	}
+}
+
+func (w *LogEndWriter) loadCounter(ctx context.Context, lastSeen *atomic.Pointer[storedCounter], at location) {
+	if stored, err := w.catalog.loadOrEmpty(ctx, at); err == nil {
+		lastSeen.CompareAndSwap(nil, &storedCounter{at, stored})
 	}
 }
 
 // RaiseEnd returns nil when ReadLogEnd returns at least end.
 func (w *LogEndWriter) RaiseEnd(ctx context.Context, end uint64) error {
-	if main := w.main.Load(); main != nil {
-		mainEnd := main.stored.record.(*seguepb.CounterRecord).GetValue()
-		if at := locateSpanEnd(w.log, end); at == locateSpanEnd(w.log, mainEnd) {
+	if w.hasStoredEnd.Load() {
+		if at := locateSpanEnd(w.log, end); at == locateSpanEnd(w.log, w.main.Load().getValue()) {
 			return w.raiseCounter(ctx, &w.span, at, end)
 		}
 	}
-	return w.raiseCounter(ctx, &w.main, locateLogEnd(w.log), end)
+	err := w.raiseCounter(ctx, &w.main, locateLogEnd(w.log), end)
+	if err == nil {
+		w.hasStoredEnd.Store(true)
+	}
+	return err
 }
 
 // raiseCounter assumes that a counter is absent unless lastSeen has it. It replaces a damaged one.

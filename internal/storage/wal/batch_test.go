@@ -94,14 +94,13 @@ func TestOnlyABusyLogGetsBatchesAndTheyShareOneChunk(t *testing.T) {
 		clients := []*testClient{c.client, c.addClient(), c.addClient(), c.addClient()}
 		owner := c.startOwner("a", Limits{})
 		owner.setLatency(putDuration)
-		const storedEndDuration = putDuration
-		assert.Less(c, c.runOpenLoop(clients, 100, 3*time.Second), 2*putDuration+storedEndDuration)
+		assert.Less(c, c.runOpenLoop(clients, 100, 3*time.Second), 2*putDuration)
 		require.Zero(c, owner.getCallCount("AppendBatch").Load())
 
 		c.runOpenLoop(clients, 400, 3*time.Second)
 		startedAt, firstEnd := time.Now(), owner.getStatedEnd()
 		singleCount, batchCount := owner.getCallCount("AppendIf").Load(), owner.getCallCount("AppendBatch").Load()
-		assert.Less(c, c.runOpenLoop(clients, 400, 3*time.Second), maxBatchInterval+putDuration/2+storedEndDuration)
+		assert.Less(c, c.runOpenLoop(clients, 400, 3*time.Second), maxBatchInterval+putDuration/2)
 		intervalCount := int64(time.Since(startedAt)/maxBatchInterval) + 1
 		assert.Equal(c, singleCount, owner.getCallCount("AppendIf").Load())
 		assert.LessOrEqual(c, owner.getCallCount("AppendBatch").Load()-batchCount, intervalCount*int64(len(clients)))
@@ -111,7 +110,7 @@ func TestOnlyABusyLogGetsBatchesAndTheyShareOneChunk(t *testing.T) {
 		time.Sleep(2 * rateWindow)
 		startedAt = time.Now()
 		require.NoError(c, c.finishRequest(c.client, c.makeKeyRequest(c.client, "last")))
-		assert.Equal(c, putDuration+storedEndDuration, time.Since(startedAt))
+		assert.Equal(c, putDuration, time.Since(startedAt))
 	})
 }
 
@@ -133,8 +132,7 @@ func TestCallersThatWaitForEachWriteDoNotWaitForTheInterval(t *testing.T) {
 		}
 		callers.Wait()
 		assert.Positive(c, owner.getCallCount("AppendBatch").Load())
-		const storedEndDuration = putDuration
-		assert.Less(c, time.Since(startedAt)/writeCount, 2*putDuration+storedEndDuration)
+		assert.Less(c, time.Since(startedAt)/writeCount, 2*putDuration)
 	})
 }
 

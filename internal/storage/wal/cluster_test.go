@@ -109,6 +109,8 @@ type testProcess struct {
 	bucketDown   atomic.Bool
 	interceptor  atomic.Pointer[objstore.Interceptor]
 	requestCount atomic.Int64
+	// copiesFail fails each PUT of a chunk's copy, so that its acknowledgement waits for the stored end.
+	copiesFail atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
@@ -118,7 +120,7 @@ func (c *testCluster) addProcess() *testProcess {
 	p := &testProcess{cluster: c, store: c.store.NewClient(), connections: map[string]*grpc.ClientConn{}}
 	p.store.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
 		p.requestCount.Add(1)
-		if p.bucketDown.Load() {
+		if p.bucketDown.Load() || p.copiesFail.Load() && request.Method == "PUT" && isCopyKey(request.Key) {
 			return errInjected
 		}
 		if interceptor := p.interceptor.Load(); interceptor != nil {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 const (
@@ -163,7 +165,7 @@ func (t *term) takeOldestAppendsLocked() []*pendingAppend {
 	return appends
 }
 
-// commitChunk writes appends as one chunk. Only then does it publish them, and pass them to storeEnds.
+// commitChunk writes appends as one chunk. Only then does it publish them, and queue their acknowledgement.
 func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt time.Duration) error {
 	requestIDs := make([]chunk.RequestID, len(appends))
 	var records []*seguepb.LogRecord
@@ -181,8 +183,12 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 		records,
 		func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) },
 	)
+	copied := t.startCopy(sequence, object)
 	err := t.bucket.createChunk(t.ctx, sequence, object)
 	duration := t.config.Clock() - startedAt
+	if errors.Is(err, objstore.ErrRejected) {
+		t.discardCopy(sequence, copied)
+	}
 	if err == nil {
 		err = t.checkExpiredLease(t.ctx)
 	}
@@ -231,7 +237,9 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	}
 	t.priority.RecordChunk(byteCount, duration)
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
-	t.unacknowledged = append(t.unacknowledged, unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock()})
+	written := unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock(), copied}
+	t.unacknowledged = append(t.unacknowledged, written)
+	t.acknowledgeChunksLocked()
 	syncutil.Notify(t.chunkWritten)
 	return nil
 }

@@ -31,16 +31,34 @@ func (b bucketLog) findEnd(ctx context.Context, knownEnd uint64) (uint64, error)
 	return b.probeEnd(ctx, end)
 }
 
-// findRecentEnd is findEnd in fewer round trips, for a knownEnd that is recent. The probes find the end of an intact
-// log; only the listing and the stored end pass a gap of several lost chunks.
-func (b bucketLog) findRecentEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
+// restoreEnd is findEnd after restoreLastChunks. Only its result is above every acknowledged chunk that is lost.
+func (b bucketLog) restoreEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
+	end, err := b.findEnd(ctx, knownEnd)
+	if err != nil {
+		return 0, err
+	}
+	return b.restoreLastChunks(ctx, end)
+}
+
+// restoreRecentEnd is restoreEnd in fewer round trips, for a knownEnd that is recent. The probes find the end of an
+// intact log; only the listing and the stored end pass a gap of several lost chunks.
+func (b bucketLog) restoreRecentEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
 	var probedEnd, listedEnd, storedEnd uint64
+	var hasCopy bool
 	err := runAll(ctx,
+		func(ctx context.Context) (err error) {
+			hasCopy, err = b.catalog.HasChunkCopy(ctx, b.log, knownEnd)
+			return err
+		},
 		func(ctx context.Context) (err error) { probedEnd, err = b.probeEnd(ctx, knownEnd); return err },
 		func(ctx context.Context) (err error) { listedEnd, err = b.findListedEnd(ctx, knownEnd); return err },
 		func(ctx context.Context) (err error) { storedEnd, err = b.catalog.ReadLogEnd(ctx, b.log); return err },
 	)
-	return max(probedEnd, listedEnd, storedEnd), err
+	end := max(probedEnd, listedEnd, storedEnd)
+	if err != nil || end == knownEnd && !hasCopy {
+		return end, err
+	}
+	return b.restoreLastChunks(ctx, end)
 }
 
 // excludeLastFences lowers end past the fences just below it, at most to knownEnd. A fence has no record. If it is lost
@@ -157,10 +175,10 @@ func (l *logClient) findEnd(ctx context.Context) (uint64, error) {
 
 func (l *logClient) findEndWithFences(ctx context.Context, knownEnd uint64) (uint64, error) {
 	if l.IsFresh(l.bucket.log, knownEnd) {
-		return l.bucket.findRecentEnd(ctx, knownEnd)
+		return l.bucket.restoreRecentEnd(ctx, knownEnd)
 	}
 	// An older end may have been trimmed since, and the trim point that would show it may be lost.
-	end, err := l.bucket.findEnd(ctx, knownEnd)
+	end, err := l.bucket.restoreEnd(ctx, knownEnd)
 	if err != nil {
 		return 0, err
 	}
@@ -168,7 +186,7 @@ func (l *logClient) findEndWithFences(ctx context.Context, knownEnd uint64) (uin
 	if err != nil || flushSequence <= end {
 		return end, err
 	}
-	return l.bucket.findEnd(ctx, flushSequence)
+	return l.bucket.restoreEnd(ctx, flushSequence)
 }
 
 // readAnyFlushSequence returns the flush sequence of one live shard of the log, or 0 if it has none.

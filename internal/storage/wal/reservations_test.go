@@ -99,7 +99,7 @@ func TestOlderWriteDoesNotWaitForTheReservationOfAYoungerOne(t *testing.T) {
 		c.reserveKeys(c.startOwner("a", Limits{}))
 		startTime := time.Now()
 		c.requireLogged(older)
-		assert.Equal(c, 2*storeLatency, time.Since(startTime), "the PUTs of the chunk and the stored end")
+		assert.Equal(c, storeLatency, time.Since(startTime), "the PUT of the chunk")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,39 +15,61 @@ import (
 )
 
 // A log that has lost its last chunks looks as if they had never been written. So an owner acknowledges a chunk only
-// after it has stored an end above it. That PUT overlaps the next chunk's.
+// after it has stored an end above it, or a copy of each chunk from the stored end up to it.
 
-// endRetryTimeout bounds the attempts after a timeout. A counter that has changed takes two PUTs and two reads.
-const endRetryTimeout = 2 * (putAttemptTimeout + slowReadTimeout)
+const (
+	// endRetryTimeout bounds the attempts after a timeout. A counter that has changed takes two PUTs and two reads.
+	endRetryTimeout = 2 * (putAttemptTimeout + slowReadTimeout)
+	// endInterval separates the ends for which no write waits. Some stores accept one PUT of a key per second.
+	endInterval = 2 * time.Second
+	noDeadline  = time.Duration(math.MaxInt64)
+)
 
-// unacknowledgedChunk is written and published, and waits for the stored end.
+// unacknowledgedChunk is written and published, and waits for its copy or for the stored end.
 type unacknowledgedChunk struct {
 	sequence  uint64
 	appends   []*pendingAppend
 	byteCount int
 	writtenAt time.Duration
+	copied    *chunkCopy
 }
 
-// storeEnds acknowledges the term's chunks. It returns after the term has ended.
-func (t *term) storeEnds() {
-	writer := t.config.Catalog.NewLogEndWriter(t.bucket.log)
+// storeEnds keeps the stored end close to the term's end. It returns after the term has ended.
+func (t *term) storeEnds(writer *catalog.LogEndWriter) {
 	var loading sync.WaitGroup
 	defer loading.Wait()
 	loading.Go(func() { writer.LoadSpanCounter(t.ctx, t.fenceSequence+1) })
-	if t.storeEnd(t.ctx, writer, t.fenceSequence+1) {
+	// A term that has offered its log may end before its last PUT does.
+	ctx, cancel := context.WithCancel(t.server.ctx)
+	defer cancel()
+	context.AfterFunc(t.ctx, func() {
+		if syncutil.IsClosed(t.handover.offered) {
+			syncutil.Sleep(ctx, releaseTimeout)
+		}
+		cancel()
+	})
+	if t.storeEnd(ctx, writer, t.fenceSequence+1) {
 		close(t.fenceEndStored)
 	}
-	for t.ctx.Err() == nil {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil && !syncutil.IsClosed(t.handover.offered) {
+		end, delay := t.planStoredEnd()
+		if delay <= 0 {
+			t.storeEnd(ctx, writer, end)
+			continue
+		}
+		timer.Reset(delay)
 		select {
 		case <-t.chunkWritten:
-			t.acknowledgeChunks(t.ctx, writer)
-		case <-t.ctx.Done():
+		case <-timer.C:
+		case <-t.handover.offered:
+		case <-ctx.Done():
 		}
 	}
-	if syncutil.IsClosed(t.handover.offered) {
-		ctx, cancel := context.WithTimeout(t.server.ctx, releaseTimeout)
-		defer cancel()
-		t.acknowledgeChunks(ctx, writer)
+	// The next owner may belong to a release that reads no copies.
+	if end, delay := t.planStoredEnd(); ctx.Err() == nil && delay != noDeadline {
+		t.storeEnd(ctx, writer, end)
 	}
 	<-t.ended
 	t.mutex.Lock()
@@ -58,36 +81,58 @@ func (t *term) storeEnds() {
 	t.unacknowledged = nil
 }
 
-// acknowledgeChunks stores the current end, and then acknowledges the chunks below it.
-func (t *term) acknowledgeChunks(ctx context.Context, writer *catalog.LogEndWriter) {
-	t.mutex.Lock()
-	end, chunkCount := t.tail.getEnd(), len(t.unacknowledged)
-	t.mutex.Unlock()
-	if chunkCount == 0 || !t.storeEnd(ctx, writer, end) {
-		return
-	}
+// planStoredEnd returns the next end to store, and the time until then. That is noDeadline if it is stored.
+func (t *term) planStoredEnd() (end uint64, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, written := range t.unacknowledged[:chunkCount] {
-		t.finishAppendsLocked(written.appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, written.sequence, nil)
+	end, dueAt := t.tail.getEnd(), t.storedEndAt+endInterval
+	switch {
+	case end <= t.storedEnd:
+		return end, noDeadline
+	case end-t.storedEnd >= maxCopiedChunkCount/2:
+		return end, 0
+	case len(t.unacknowledged) == 0:
+	case t.unacknowledged[0].copied.isPending:
+		dueAt = min(dueAt, t.unacknowledged[0].writtenAt+hedgeDelay)
+	default:
+		return end, 0
 	}
-	t.unacknowledged = slices.Delete(t.unacknowledged, 0, chunkCount)
+	return end, dueAt - t.config.Clock()
 }
 
-// storeEnd retries until it succeeds, and returns false if ctx ends first.
+// acknowledgeChunksLocked acknowledges, in sequence order, the chunks whose loss would be noticed.
+func (t *term) acknowledgeChunksLocked() {
+	count := 0
+	for _, written := range t.unacknowledged {
+		isCopied := written.copied.isStored && t.storedEnd != 0 && written.sequence < t.storedEnd+maxCopiedChunkCount
+		if written.sequence >= t.storedEnd && !isCopied {
+			break
+		}
+		written.copied.cancel()
+		t.finishAppendsLocked(written.appends, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, written.sequence, nil)
+		count++
+	}
+	t.unacknowledged = slices.Delete(t.unacknowledged, 0, count)
+}
+
+// storeEnd retries until it succeeds, and then acknowledges the chunks below end. It returns false if ctx ends first.
 func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end uint64) bool {
 	raiseEnd := func(ctx context.Context) (struct{}, error) { return struct{}{}, writer.RaiseEnd(ctx, end) }
 	for delay, timeout := minRetryDelay, putAttemptTimeout; ; delay = min(2*delay, maxRetryDelay) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		_, err := runHedged(attemptContext, hedgeDelay, raiseEnd, raiseEnd)
 		if cancel(); err == nil {
+			t.mutex.Lock()
+			t.storedEnd, t.storedEndAt = end, t.config.Clock()
+			t.acknowledgeChunksLocked()
+			t.mutex.Unlock()
 			return true
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			timeout = endRetryTimeout
 		}
 		if delay == minRetryDelay && ctx.Err() == nil {
-			t.logger.Warn("writes wait for the stored end", "end_sequence", end, "error", err)
+			t.logger.Warn("could not store the log's end", "end_sequence", end, "error", err)
 		}
 		if !syncutil.Sleep(ctx, delay) {
 			return false

@@ -18,6 +18,7 @@ func isStoredEndKey(key string) bool {
 }
 
 func (o *testOwner) failStoredEnds() {
+	o.copiesFail.Store(true)
 	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 		if request.Method == "PUT" && isStoredEndKey(request.Key) {
 			return errInjected
@@ -29,6 +30,7 @@ func (o *testOwner) failStoredEnds() {
 func TestStoredEndRevealsLostLastChunks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		first := c.startOwner("a", Limits{})
+		first.copiesFail.Store(true)
 		c.appendNumbers(5)
 		first.kill()
 		for _, sequence := range []uint64{4, 5, 6} {
@@ -80,6 +82,7 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 	const chunkCount, maxPutCount = 2100, 1024
 	runCluster(t, func(c *testCluster) {
 		owner, putCounts := c.startOwner("a", Limits{}), map[string]int{}
+		owner.copiesFail.Store(true)
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
@@ -104,7 +107,7 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 
 func TestOwnerReplacesADamagedStoredEnd(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{})
+		c.startOwner("a", Limits{}).copiesFail.Store(true)
 		c.appendValues("x")
 		key := catalog.FormatSpanEndPrefix(testLog) + "0000000000001024"
 		outdated, _, err := c.store.Get(c.ctx, key)
@@ -175,14 +178,15 @@ func TestSuccessorWhoseFenceIsLostDuringItsWaitFencesAgain(t *testing.T) {
 
 func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{}).
-			setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-				err := apply()
-				if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
-					return errInjected
-				}
-				return err
-			})
+		owner := c.startOwner("a", Limits{})
+		owner.copiesFail.Store(true)
+		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			err := apply()
+			if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
+				return errInjected
+			}
+			return err
+		})
 		sequence := c.appendValues("x", "y")
 		end, err := catalog.New(c.store).ReadLogEnd(c.ctx, testLog)
 		require.NoError(c, err)

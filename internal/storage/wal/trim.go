@@ -93,11 +93,16 @@ func (b bucketLog) deleteLastChunks(ctx context.Context, from, end uint64) (err 
 	return b.deleteChunks(ctx, from+uint64(deletedCount), end)
 }
 
-// deleteChunks deletes the chunks in [from, end) that are longer than a fence. A shorter object may be a
-// truncated fence, which still stops the previous owner.
+// deleteChunks deletes the chunks in [from, end) that are longer than a fence, and their copies. A shorter object
+// may be a truncated fence, which still stops the previous owner.
 func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
+	if err := b.deleteCopies(ctx, from, end); err != nil {
+		return err
+	}
 	for from < end {
-		objects, err := b.listChunksWithTimeout(ctx, from)
+		objects, err := listWithTimeout(ctx, func(ctx context.Context) ([]catalog.ListedChunk, error) {
+			return b.listChunks(ctx, from)
+		})
 		if err != nil {
 			return err
 		}
@@ -116,10 +121,12 @@ func (b bucketLog) deleteChunks(ctx context.Context, from, end uint64) error {
 	return nil
 }
 
-func (b bucketLog) listChunksWithTimeout(ctx context.Context, from uint64) ([]catalog.ListedChunk, error) {
+func listWithTimeout(
+	ctx context.Context, list func(context.Context) ([]catalog.ListedChunk, error),
+) ([]catalog.ListedChunk, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, trimListingTimeout, errListingTimeout)
 	defer cancel()
-	objects, err := b.listChunks(ctx, from)
+	objects, err := list(ctx)
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
