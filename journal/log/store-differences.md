@@ -9,9 +9,9 @@ Six suspicions came from reading the code. Each fix was tested against a mock, a
 | `Retry-After` is ignored. | Confirmed. The transport now returns a 429 or 503 only after that time, at most 5 s, which covers every retry loop at once. A hedge is still sent at its own delay. |
 | Parts can differ in size. | Confirmed: by one byte. Now only the last is smaller. |
 | A versioned bucket collects delete markers. | Not changed. Deleting by version would remove the protection for which an operator turns versioning on. The manual names the lifecycle rule. |
-| The stored end exceeds a limit of one write per key and second. | Not changed; see below. |
+| The stored end exceeds a limit of one write per key and second. | Not changed at first; see below. [Copies of small chunks](chunk-copies.md) have since lifted it. |
 
-## The stored end stays on the write's path
+## Why the stored end first stayed on the write's path
 
 A bucket that has lost a log's last chunk looks like one that never got it. Only a second object, written after the chunk and before the acknowledgement, tells them apart.
 
@@ -22,4 +22,4 @@ A bucket that has lost a log's last chunk looks like one that never got it. Only
 | Store it in etcd | etcd may be replaced with an empty one. |
 | A new key for each end, or a second copy of each chunk | Either lifts the limit, and the copy also saves the round trip. Released nodes would not read them, so both need a generation. |
 
-On such a store a write still takes about 1 s.
+On such a store a write then took about 1 s.

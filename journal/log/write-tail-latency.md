@@ -11,6 +11,23 @@ On a cluster (5 million rows, 300 searches/s, 25,000 written rows/s) the write p
 where the seconds before the conversion reached 500 to 700 ms, so the comparison proves nothing. It is not adopted, and stays in the history as "Throttle by the geometric mean of the PUT latency". It needs a quiet host. Other candidates are to report the time from admission to
 acknowledgement, and to stay below the throughput at which the store last saturated.
 
+## The fix
+
+A trace of the throttle's steps showed why the store stayed saturated. Its threshold was a mean of 76 ms: a baseline of 35 ms from one noisy step, plus the margin and three times a noise that congestion itself had raised.
+The rate reached 330 to 357 MiB/s on a store of 300, and the decrease came three steps later, when PUTs took 125 ms. The geometric mean alone had left that delay in place.
+
+The throttle now uses the geometric mean with a margin of 12 ms, and one slow step with at least 16 PUTs lowers the rate. Without that count, the simulation with 5 PUTs/s used only 49% of its store. Small chunks also
+[wait for one PUT instead of two](chunk-copies.md).
+
+These runs are `headline` with 4 million rows, 6 query nodes and 200 searches/s, on a host with a load of 40 to 70 on 32 cores.
+
+| Build | Write p99, ms | Conversion, s |
+| --- | --- | --- |
+| Before | 526 | 67 |
+| Only the throttle, in a run whose echo had a p99 of 118 ms | 424 | 78 |
+| Only the copies | 367 | 68 |
+| Both | 324 | 85 |
+
 ## CPU time
 
 A profile of cb30d00 has no hot spot in the lookups. Of the log owners' 95 µs per search, 26 are flushes and compaction, and 4.7 the check for unknown fields, which visited each scalar of each lookup.

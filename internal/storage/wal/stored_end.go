@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -30,8 +31,9 @@ type unacknowledgedChunk struct {
 	sequence  uint64
 	appends   []*pendingAppend
 	byteCount int
-	writtenAt time.Duration
-	copied    *chunkCopy
+	// These are the clock values before and after its PUT.
+	startedAt, writtenAt time.Duration
+	copied               *chunkCopy
 }
 
 // storeEnds keeps the stored end close to the term's end. It returns after the term has ended.
@@ -104,7 +106,8 @@ func (t *term) planStoredEnd() (end uint64, delay time.Duration) {
 func (t *term) acknowledgeChunksLocked() {
 	count := 0
 	for _, written := range t.unacknowledged {
-		isCopied := written.copied.isStored && t.storedEnd != 0 && written.sequence < t.storedEnd+maxCopiedChunkCount
+		isCopied := written.copied.isStored && !t.isOverdue(written) &&
+			t.storedEnd != 0 && written.sequence < t.storedEnd+maxCopiedChunkCount
 		if written.sequence >= t.storedEnd && !isCopied {
 			break
 		}
@@ -115,6 +118,31 @@ func (t *term) acknowledgeChunksLocked() {
 	t.unacknowledged = slices.Delete(t.unacknowledged, 0, count)
 }
 
+func (t *term) isOverdue(written unacknowledgedChunk) bool {
+	return t.config.Clock()-written.startedAt >= leaseDuration
+}
+
+// checkOverdueChunks ends the term if a successor has the key of an overdue chunk. The bucket has then lost that
+// chunk before anything showed its existence, as it can while this process is paused.
+func (t *term) checkOverdueChunks(ctx context.Context) error {
+	var sequences []uint64
+	t.mutex.Lock()
+	for _, written := range t.unacknowledged {
+		if t.isOverdue(written) {
+			sequences = append(sequences, written.sequence)
+		}
+	}
+	t.mutex.Unlock()
+	return runParallel(ctx, len(sequences), func(ctx context.Context, i int) error {
+		prefix, exists, err := t.bucket.probeChunk(ctx, sequences[i])
+		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
+			t.cancel(errFenced)
+			return errFenced
+		}
+		return err
+	})
+}
+
 // storeEnd retries until it succeeds, and then acknowledges the chunks below end. It returns false if ctx ends first.
 func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end uint64) bool {
 	raiseEnd := func(ctx context.Context) (struct{}, error) { return struct{}{}, writer.RaiseEnd(ctx, end) }
@@ -122,6 +150,9 @@ func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end u
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		_, err := runHedged(attemptContext, hedgeDelay, raiseEnd, raiseEnd)
 		if cancel(); err == nil {
+			err = t.checkOverdueChunks(ctx)
+		}
+		if err == nil {
 			t.mutex.Lock()
 			t.storedEnd, t.storedEndAt = end, t.config.Clock()
 			t.acknowledgeChunksLocked()

@@ -194,3 +194,24 @@ func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) 
 		require.Equal(c, []string{"x", "y"}, c.readValues())
 	})
 }
+
+func TestPausedOwnerAcknowledgesNoLostChunkWhoseKeyASuccessorHasTaken(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		paused := c.startOwner("a", Limits{})
+		time.Sleep(time.Second)
+		unblock := paused.blockRequests(func(request objstore.Request) bool {
+			return request.Method == "PUT" && (isStoredEndKey(request.Key) || isCopyKey(request.Key))
+		})
+		loggedSequence := make(chan uint64, 1)
+		go func() {
+			response, _ := paused.Append(c.ctx, makeRequest(1, 2, false))
+			loggedSequence <- response.GetSequence()
+		}()
+		c.waitForChunk(2)
+		c.replaceObject(formatTestKey(2), nil)
+		c.startOwner("b", Limits{})
+		unblock()
+		require.Zero(c, <-loggedSequence)
+		require.Empty(c, c.readValues())
+	})
+}
