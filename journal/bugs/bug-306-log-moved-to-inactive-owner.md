@@ -38,3 +38,14 @@ An idle owner whose successor did not call within 150 ms, or ran the first relea
 **What remains.** An outage that begins between that read and the release's response (`TestKnownBugOutageDuringAReleaseStopsReads`). The PUT may have been applied, and a successor that finds it acknowledges writes
 without changing the ownership key, so a stated end could be stale. Never sending a release would leave the log without an owner whenever the successor lacks etcd.
 A node that starts during the outage does not know the previous owner, and one that stops states nothing.
+
+## No release for a late successor
+
+That release served two successors: one of the first release, which can no longer join, and one without etcd, which could not learn its predecessor's address. A node now remembers that address from the previous assignment.
+
+**Fix.** A running owner waits for its successor's call for as long as it has a lease. It writes a release only when it stops, or when the log has no owner or returns to it.
+
+**Tests.** `TestReadsContinueIfAnOutageBeginsWithThePutThatFollowsAReassignment` replaces the expected failure and `TestOwnerSendsNoReleaseDuringAnOutage`, whose successor ran the first release.
+`TestOwnerWritesAReleaseIfItCannotWaitForItsSuccessor` replaces `TestOwnerWritesAReleaseIfNoSuccessorCalls`. The handover model permits a release at any time, so it covers the new rule.
+
+**Cost.** A successor that cannot reach its predecessor outlasts the lease, which takes 1.1 s. One of an earlier release waits while it lacks etcd.

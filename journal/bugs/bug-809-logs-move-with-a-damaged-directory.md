@@ -15,4 +15,8 @@ A loss between that read and the new owner's still stops the log until the repai
 
 **Cost.** A rolling restart waits for the repair. Each permit and each failover of a log waits for one more GET.
 
-**Open.** That remaining loss contradicts docs/operations/repair.md. `TestKnownBugLogMovesIfTheDirectoryIsLostAfterTheLeadersRead` is its expected failure.
+**Third fix.** No earlier read can close that gap, neither the leader's nor one of a successor that prepares: the barrier needs a read after the fence. In a handover, the successor now takes the names from its predecessor instead, after its fence,
+if the bucket's directory is missing or corrupt. The predecessor has the names of every barrier that it has completed, and it completes none after that fence. The call is the read index of every release.
+
+`TestHandoverSucceedsWhileTheDirectoryIsDamaged` drops a collection and loses the directory in the middle of a handover. It replaces the expected failure, which required that the log does not move, by the outcome: writes continue, with the right names.
+`TestSuccessorTakesNoNamesFromAnOwnerThatAnotherFenceFollows` covers the limit.

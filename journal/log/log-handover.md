@@ -42,3 +42,8 @@ renewal by the ownership key. It has no trimming, which the fence's validation c
 
 On simulated time, a read index and its push now wait 0 ms throughout a handover under writes. In a local cluster with a store
 at p50 20 ms and p99 150 ms, no strong search over 20 ms coincided with any of 12 handovers.
+
+## A step in which the successor prepares
+
+A successor could test the bucket, etcd and the directory before the leader reassigns the log. That was not built. Its slow steps are the fence and its validation, which cannot precede the owner's last chunk, and a test leaves
+a gap before the real request. Instead, the owner keeps stating the end until the successor has finished them ([BUG-306](../bugs/bug-306-log-moved-to-inactive-owner.md)), and supplies the directory if the bucket has lost it ([BUG-809](../bugs/bug-809-logs-move-with-a-damaged-directory.md)).

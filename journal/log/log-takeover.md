@@ -55,14 +55,14 @@ therefore run with `GOMAXPROCS` 1.
 
 A node that is assigned a log:
 
-1. asks the previous owner, whom a key in etcd names, for a handover;
+1. asks the previous owner, whom a key in etcd or the previous assignment names, for a handover;
 2. writes a **fence** chunk at the end. Fences are never deleted, so the previous owner's next PUT fails however long it was paused;
 3. lists above the fence, and reads the trim point and a live manifest. If any is above the fence, the key was free only because its chunk was trimmed
    or lost, and the node starts again there;
 4. writes the ownership key and the stored end, outlasts the previous owner's lease and reads its fence again, unless that owner has handed over or written a **release** chunk;
 5. states the end, and acknowledges writes.
 
-In a handover, the owner states the end until its successor does, so strong reads do not wait. If the bucket is down, it does so for as long as etcd renews its lease, unless it has begun to write a release, which follows a successful read of the bucket.
+In a handover, the owner states the end until its successor does, so strong reads do not wait. If the bucket is down, it does so for as long as etcd renews its lease.
 
 A takeover after a crash takes about 30 times the bucket's latency if that exceeds 2 s.
 Above 5 s, a log accepts no write.

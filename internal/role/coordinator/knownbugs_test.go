@@ -1,19 +1,12 @@
 package coordinator
 
 import (
-	"context"
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/knownbug"
-	"github.com/segue-db/segue/internal/storage/catalog"
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func simulateViolation(t *testing.T, findViolation func(*testCluster) error) (violation error) {
@@ -53,30 +46,4 @@ func TestKnownBugEarlyReplacementOfAStandbyStopsReadsInABucketOutage(t *testing.
 		return nil
 	})
 	knownbug.ExpectFailure(t, "BUG-655", violation)
-}
-
-func TestKnownBugLogMovesIfTheDirectoryIsLostAfterTheLeadersRead(t *testing.T) {
-	violation := simulateViolation(t, func(c *testCluster) error {
-		c.startNodes(1, 2)
-		c.createCollection("items", 1)
-		time.Sleep(time.Minute)
-		ownerIDs := c.listLogOwners()
-		var bucket *objstore.Memory
-		c.runLocked(func() { bucket = c.nodes[c.leaderID].bucket })
-		bucket.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
-			// The write probe follows the leader's read of the directory.
-			if strings.HasPrefix(request.Key, objstore.ProbePrefix) {
-				_ = c.store.Delete(ctx, catalog.DirectoryKey)
-			}
-			return apply()
-		})
-		c.requestDrain("log-0")
-		time.Sleep(10 * time.Second)
-		require.ErrorIs(c, c.getTerm().mirror.VerifyDirectory(c.ctx), catalog.ErrDamaged)
-		if !slices.Equal(ownerIDs, c.listLogOwners()) {
-			return errors.New("a log has moved to an owner that cannot read the directory")
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "BUG-809", violation)
 }

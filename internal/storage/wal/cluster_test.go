@@ -204,13 +204,11 @@ type rpcInterceptor func(ctx context.Context, method string, handle func() (any,
 type testOwner struct {
 	*testProcess
 	*Server
-	name       string
-	listener   *bufconn.Listener
-	grpcServer *grpc.Server
-	etcdDown   atomic.Bool
-	fresh      atomic.Bool
-	// lacksHandover makes this owner release its log instead of handing it over.
-	lacksHandover  atomic.Bool
+	name           string
+	listener       *bufconn.Listener
+	grpcServer     *grpc.Server
+	etcdDown       atomic.Bool
+	fresh          atomic.Bool
 	gateCheckCount atomic.Int64
 	rpcInterceptor atomic.Pointer[rpcInterceptor]
 	// callCounts maps a method name to an *atomic.Int64.
@@ -231,9 +229,6 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.UnaryInterceptor(
 			func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-				if logRequest, isLogRequest := request.(*seguepb.LogRequest); isLogRequest && o.lacksHandover.Load() {
-					logRequest.AcceptsHandover = false
-				}
 				return o.interceptCall(ctx, info.FullMethod, func() (any, error) { return handler(ctx, request) })
 			},
 		),

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -82,7 +83,23 @@ func (v *directoryView) refreshForTakeover(ctx context.Context) error {
 	}
 	v.slowTakeoverCount.Add(1)
 	defer v.slowTakeoverCount.Add(-1)
-	return objstore.Retry(ctx, v.waitForRead)
+	var damage error
+	err := objstore.Retry(ctx, func(ctx context.Context) error {
+		err := v.waitForRead(ctx)
+		if catalog.IsUnreadable(err) {
+			damage, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(damage, err)
+}
+
+// applyNewerNames adopts the names of another owner's view, which may be nil, unless this one is as new.
+func (v *directoryView) applyNewerNames(names *seguepb.Directory) {
+	for current := v.latest.Load(); IsNewerDirectory(names.GetHeader(), current.names.GetHeader()); {
+		v.latest.CompareAndSwap(current, newDirectoryIndex(names))
+		current = v.latest.Load()
+	}
 }
 
 func (v *directoryView) waitForRead(ctx context.Context) error {

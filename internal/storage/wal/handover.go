@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,19 +14,16 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
-// A reassigned owner passes its log on by a handover or by a release. In a handover it states the end until its
-// successor can, and then confirms that it has stopped. See journal/log/log-handover.md.
+// A reassigned owner states the end until its successor can, and then confirms that it has stopped. It writes a release
+// only if it cannot wait for that handover, since no read index may follow a release. See journal/log/log-handover.md.
 
 const (
 	// releaseWaitTimeout is how long a successor waits for an answer of its predecessor. One that is still
 	// releasing says so after releaseProgressDelay.
 	releaseWaitTimeout   = 500 * time.Millisecond
 	releaseProgressDelay = 200 * time.Millisecond
-	// offerTimeout is how long a reassigned owner waits for its successor's call. A successor without etcd cannot
-	// call, and needs the release within releaseWaitTimeout.
+	// offerTimeout is how long an abandoned ownership still waits for its successor's call.
 	offerTimeout = 150 * time.Millisecond
-	// releaseProbeLead is how long before offerTimeout the owner tests the bucket, so that the test delays no release.
-	releaseProbeLead = 50 * time.Millisecond
 )
 
 // handoverState is the predecessor's side of a handover.
@@ -58,18 +57,19 @@ func (t *term) waitForSuccessor() {
 	}
 }
 
-// isNeededForReads is false without a lease, and if the server's Close or its next ownership waits for the term.
+// isNeededForReads is false without a lease, and for an abandoned ownership.
 func (t *term) isNeededForReads() bool {
 	end, _ := t.getLeasedEnd()
-	t.server.mutex.Lock()
-	defer t.server.mutex.Unlock()
-	return end != 0 && !t.server.closed && t.server.ownerships[t.bucket.log] == t.owned
+	return end != 0 && !syncutil.IsClosed(t.owned.abandoned)
 }
 
 // passLogOn ends an active term that has no PUT in flight.
 func (t *term) passLogOn() error {
 	if t.waitForHandover() {
 		return nil
+	}
+	if err := t.ctx.Err(); err != nil {
+		return err
 	}
 	// The successor skips its wait, so this term must stop stating the end first.
 	t.closeAdmission()
@@ -89,10 +89,13 @@ func (t *term) waitForHandover() bool {
 	t.refuseQueuedLocked()
 	t.mutex.Unlock()
 	close(t.handover.offered)
-	deadline := time.Now().Add(offerTimeout)
-	syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout-releaseProbeLead, t.handover.accepted)
-	t.waitForBucket()
-	syncutil.SleepOrWake(t.owned.handoverContext, time.Until(deadline), t.handover.accepted)
+	select {
+	case <-t.handover.accepted:
+	case <-t.owned.abandoned:
+		syncutil.SleepOrWake(t.owned.handoverContext, offerTimeout, t.handover.accepted)
+	case <-t.owned.handoverContext.Done():
+	case <-t.ctx.Done():
+	}
 	if !syncutil.IsClosed(t.handover.accepted) {
 		return false
 	}
@@ -105,22 +108,11 @@ func (t *term) waitForHandover() bool {
 	return false
 }
 
-// waitForBucket defers a release while the bucket is down, until a successor calls. A term that has sent its release
-// cannot state the end, and readers would then have no other source.
-func (t *term) waitForBucket() {
-	for !syncutil.IsClosed(t.handover.accepted) && t.isNeededForReads() && !t.bucket.isReadable(t.ctx, t.getEnd()) {
-		syncutil.SleepOrWake(t.ctx, maxRetryDelay, t.handover.accepted)
-	}
-}
-
 // WaitForRelease implements seguepb.LogServer.
 func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest) (*seguepb.LogEnd, error) {
 	owned := s.getOwnership(request.GetLog())
 	if owned == nil {
 		return &seguepb.LogEnd{}, nil
-	}
-	if !request.GetAcceptsHandover() {
-		owned.requireRelease()
 	}
 	for {
 		term := owned.term.Load()
@@ -173,20 +165,18 @@ type predecessor struct {
 	handoverTerm uint64
 }
 
-// waitForPredecessor gives the node that the ownership key names time to offer a handover, or to release the log.
+// waitForPredecessor gives the previous owner time to offer a handover, or to release the log.
 func (t *term) waitForPredecessor() predecessor {
 	if t.owned.assignment.Load().GetPreviousOwnerDown() {
 		return predecessor{}
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, releaseWaitTimeout)
 	defer cancel()
-	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
-	if err != nil {
-		// Without etcd, only a release lets this term become active, and a fence would prevent it.
-		<-ctx.Done()
-		return predecessor{}
+	// The key is more exact than the previous assignment, whose owner may never have become active.
+	address := t.owned.previousAddress
+	if value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log)); err == nil {
+		address = parseKeyAddress(value)
 	}
-	address := parseKeyAddress(value)
 	if address == "" || address == t.config.Address {
 		return predecessor{}
 	}
@@ -204,6 +194,24 @@ func (t *term) waitForPredecessor() predecessor {
 			return predecessor{client, response.GetEndSequence(), response.GetHandoverTerm()}
 		}
 	}
+}
+
+// copyPredecessorNames replaces the read of a damaged directory after the fence at sequence. A predecessor that ends
+// there has the names of every completed barrier, and a later barrier needs this term.
+func (t *term) copyPredecessorNames(ctx context.Context, previous predecessor, sequence uint64) error {
+	if previous.handoverTerm == 0 || previous.end != sequence {
+		return errors.New("no predecessor offers a handover at the fence")
+	}
+	directory := t.server.directory
+	knownHeader := cmp.Or(directory.latest.Load().names.GetHeader(), &seguepb.RecordHeader{})
+	return runAll(ctx, t.config.CheckGate, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
+		defer cancel()
+		request := &seguepb.LogRequest{Log: t.bucket.log, KnownDirectory: knownHeader}
+		response, err := previous.client.GetReadIndex(ctx, request)
+		directory.applyNewerNames(response.GetDirectory())
+		return err
+	})
 }
 
 // finishHandover runs once this term is established. It reports whether no earlier owner can still state the end:

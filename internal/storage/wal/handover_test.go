@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -135,11 +136,57 @@ func TestFinishHandoverRefusesATermThatWritesOrHasAnotherNonce(t *testing.T) {
 	})
 }
 
-func TestOwnerWritesAReleaseIfNoSuccessorCalls(t *testing.T) {
+func TestOwnerWritesAReleaseIfItCannotWaitForItsSuccessor(t *testing.T) {
+	for name, abandon := range map[string]func(c *testCluster, owner *testOwner){
+		"it stops":             func(_ *testCluster, owner *testOwner) { go owner.Close() },
+		"it gets the log back": func(c *testCluster, owner *testOwner) { c.assignLog(owner, owner) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(c *testCluster) {
+				owner := c.startOwner("a", Limits{})
+				c.assignLog(c.addOwner("b", Limits{}), owner)
+				time.Sleep(time.Second)
+				assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence}, c.readTypes())
+				abandon(c, owner)
+				time.Sleep(offerTimeout + 2*storeLatency)
+				assert.Equal(c, chunk.Release, c.readTypes()[2])
+			})
+		})
+	}
+}
+
+func TestHandoverSucceedsWhileTheDirectoryIsDamaged(t *testing.T) {
+	for _, content := range [][]byte{nil, []byte("corrupt")} {
+		runCluster(t, func(c *testCluster) {
+			previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+			c.appendValues("x")
+			// The directory is lost, and a collection dropped, after the successor has learnt the end.
+			unblock := successor.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
+			c.assignLog(successor, previous, successor)
+			time.Sleep(storeLatency)
+			c.setCollections(testCollection)
+			_, err := previous.RunBarrier(c.ctx, &seguepb.LogRequest{Log: testLog})
+			require.NoError(c, err)
+			c.replaceObject(catalog.DirectoryKey, content)
+			unblock()
+
+			successor.waitUntilActive()
+			require.NotZero(c, successor.gateCheckCount.Load())
+			c.appendValues("y")
+			require.Equal(c, []string{"x", "y"}, c.readValues())
+			require.False(c, successor.directory.hasCollection(testCollection+1))
+		})
+	}
+}
+
+func TestSuccessorTakesNoNamesFromAnOwnerThatAnotherFenceFollows(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		owner := c.startOwner("a", Limits{})
-		c.assignLog(c.addOwner("b", Limits{}), owner)
-		time.Sleep(offerTimeout + 2*storeLatency)
-		assert.Equal(c, map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Release}, c.readTypes())
+		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		time.Sleep(time.Second)
+		c.replaceObject(catalog.DirectoryKey, nil)
+		c.assignLog(successor, previous, successor)
+		c.putChunk(2, chunk.EncodeFence(chunk.Identity{Log: testLog, Sequence: 2, OwnerNonce: 1}))
+		time.Sleep(10 * time.Second)
+		require.False(c, successor.isActive())
 	})
 }

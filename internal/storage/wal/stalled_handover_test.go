@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -63,25 +62,6 @@ func TestOwnerThatWaitsForItsSuccessorStopsAtOnce(t *testing.T) {
 	})
 }
 
-func TestOwnerSendsNoReleaseDuringAnOutage(t *testing.T) {
-	for _, isPreviousCutOff := range []bool{false, true} {
-		runCluster(t, func(c *testCluster) {
-			previous := c.startOwner("a", Limits{})
-			previous.lacksHandover.Store(true)
-			successor := c.moveLogDuringOutage(previous, false)
-			end, err := c.client.ReadIndex(c.ctx, testLog)
-			require.NoError(c, err)
-			require.EqualValues(c, 3, end)
-
-			previous.bucketDown.Store(isPreviousCutOff)
-			successor.bucketDown.Store(false)
-			successor.waitUntilActive()
-			require.Zero(c, previous.getStatedEnd())
-			c.waitUntil("the previous term has ended", func() bool { return len(previous.CollectReports()) == 0 })
-		})
-	}
-}
-
 func TestOwnerStatesTheEndInAnOutageWhileItsSuccessorIsLate(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
@@ -98,24 +78,29 @@ func TestOwnerStatesTheEndInAnOutageWhileItsSuccessorIsLate(t *testing.T) {
 	})
 }
 
-func TestKnownBugOutageDuringAReleaseStopsReads(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
-		previous.lacksHandover.Store(true)
-		releaseSequence := c.appendValues("x") + 1
-		time.Sleep(housekeepingInterval)
-		previous.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			if !isChunkRequest(request, "PUT", releaseSequence) {
-				return apply()
+func TestReadsContinueIfAnOutageBeginsWithThePutThatFollowsAReassignment(t *testing.T) {
+	for _, successorDelay := range []time.Duration{0, time.Second, 5 * time.Second} {
+		runCluster(t, func(c *testCluster) {
+			previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+			end := c.appendValues("x") + 1
+			time.Sleep(housekeepingInterval)
+			beginOutage := func(_ context.Context, request objstore.Request, apply func() error) error {
+				if !isChunkRequest(request, "PUT", end) {
+					return apply()
+				}
+				for _, process := range []*testProcess{previous.testProcess, successor.testProcess, c.client.testProcess} {
+					process.bucketDown.Store(true)
+				}
+				return errInjected
 			}
-			for _, process := range []*testProcess{previous.testProcess, successor.testProcess, c.client.testProcess} {
-				process.bucketDown.Store(true)
-			}
-			return errInjected
+			previous.setInterceptor(beginOutage)
+			successor.setInterceptor(beginOutage)
+			c.assignLog(successor, previous)
+			time.Sleep(successorDelay)
+			c.assignLog(successor, successor)
+			time.Sleep(10 * time.Second)
+			require.True(c, c.client.bucketDown.Load())
+			require.Equal(c, end, c.readIndex(c.client))
 		})
-		c.assignLog(successor, previous, successor)
-		time.Sleep(10 * time.Second)
-		_, err := c.client.ReadIndex(c.ctx, testLog)
-		knownbug.ExpectFailure(c, "BUG-306", err)
-	})
+	}
 }

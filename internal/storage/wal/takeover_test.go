@@ -240,14 +240,13 @@ func TestKeyConfirmsOnlyIfUnchangedSinceBeforeAProbe(t *testing.T) {
 func TestSuccessorSkipsTheWaitAfterARelease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous := c.startOwner("a", Limits{})
-		previous.lacksHandover.Store(true)
 		c.appendValues("x")
 		successor := c.addOwner("b", Limits{})
 		reassignedAt := time.Now()
 		// The successor learns of the change first.
 		c.assignLog(successor, successor)
 		time.Sleep(50 * time.Millisecond)
-		c.assignLog(successor, previous)
+		previous.Close()
 		c.appendValues("y")
 		assert.Less(c, time.Since(reassignedAt), leaseDuration/2)
 		assert.Equal(
@@ -268,12 +267,13 @@ func TestSuccessorSkipsTheWaitAfterARelease(t *testing.T) {
 func TestPlannedHandoverSucceedsWhileEtcdIsDown(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
+		c.assignLog(previous, successor)
 		previous.etcdDown.Store(true)
 		successor.etcdDown.Store(true)
 		c.assignLog(successor, successor)
 		time.Sleep(releaseWaitTimeout / 2)
 		c.assignLog(successor, previous)
-		assert.EqualValues(c, 4, c.appendValues("x"))
+		assert.EqualValues(c, 3, c.appendValues("x"))
 	})
 }
 
@@ -412,10 +412,11 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 func TestSuccessorWaitsForASlowRelease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
-		previous.lacksHandover.Store(true)
 		time.Sleep(time.Second)
 		unblock := previous.blockRequests(func(request objstore.Request) bool { return request.Method == "PUT" })
-		c.assignLog(successor, previous, successor)
+		go previous.Close()
+		time.Sleep(time.Millisecond)
+		c.assignLog(successor, successor)
 		time.Sleep(2 * releaseWaitTimeout)
 		unblock()
 		successor.waitUntilActive()
