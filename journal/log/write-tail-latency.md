@@ -23,10 +23,10 @@ These runs are `headline` with 4 million rows, 6 query nodes and 200 searches/s,
 
 | Build | Write p99, ms | Conversion, s |
 | --- | --- | --- |
-| Before | 526 | 67 |
+| Before | 526, 439 | 67, 76 |
 | Only the throttle, in a run whose echo had a p99 of 118 ms | 424 | 78 |
 | Only the copies | 367 | 68 |
-| Both | 324 | 85 |
+| Both | 324, 362 | 85, 98 |
 
 ## CPU time
 

@@ -75,6 +75,7 @@ func (c *testCluster) readIndex(client *testClient) uint64 {
 func TestChunkIsNotAcknowledgedByItsCopyWhileAnEarlierOneHasNone(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
+		<-owner.findTerm(testLog).fenceEndStored
 		owner.failPuts(isStoredEndKey, errInjected)
 		large := c.startAppend(strings.Repeat("x", maxCopiedChunkBytes))
 		c.waitForChunk(2)
@@ -92,6 +93,7 @@ func TestChunkIsNotAcknowledgedByItsCopyWhileAnEarlierOneHasNone(t *testing.T) {
 func TestCopiesAcknowledgeOnlyTheChunksThatAReaderProbes(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
+		<-owner.findTerm(testLog).fenceEndStored
 		owner.failPuts(isStoredEndKey, errInjected)
 		end := c.appendValues(strings.Split(strings.Repeat("x", maxCopiedChunkCount), "")...) + 1
 		result := c.startAppend("y")

@@ -237,7 +237,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	}
 	t.priority.RecordChunk(byteCount, duration)
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
-	written := unacknowledgedChunk{sequence, appends, byteCount, startedAt, t.config.Clock(), copied}
+	written := unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock(), copied}
 	t.unacknowledged = append(t.unacknowledged, written)
 	t.acknowledgeChunksLocked()
 	syncutil.Notify(t.chunkWritten)

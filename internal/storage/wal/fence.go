@@ -48,7 +48,10 @@ func (t *term) checkExpiredLease(ctx context.Context) error {
 	}
 	b, end := t.bucket, t.getEnd()
 	var storedEnd, listedEnd, probedEnd, trimPoint uint64
+	var isReplaced bool
 	err = runAll(ctx,
+		// The chunk being written may have been lost since its PUT.
+		func(ctx context.Context) (err error) { isReplaced, err = t.hasForeignChunk(ctx, end); return err },
 		func(ctx context.Context) (err error) {
 			storedEnd, err = b.catalog.ReadMainLogEnd(ctx, b.log)
 			return err
@@ -67,7 +70,7 @@ func (t *term) checkExpiredLease(ctx context.Context) error {
 		writtenEnd++
 	}
 	t.mutex.Unlock()
-	if storedEnd > ownEnd || max(listedEnd, probedEnd, trimPoint) > writtenEnd {
+	if isReplaced || storedEnd > ownEnd || max(listedEnd, probedEnd, trimPoint) > writtenEnd {
 		return t.noteSuccessor()
 	}
 	return err

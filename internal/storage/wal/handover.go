@@ -124,6 +124,10 @@ func (s *Server) WaitForRelease(ctx context.Context, request *seguepb.LogRequest
 		case <-owned.done:
 			return &seguepb.LogEnd{EndSequence: owned.lastEnd}, nil
 		case <-offered:
+			if owned.handoverContext.Err() != nil {
+				// The fence of an accepted handover would race the release.
+				continue
+			}
 			term.handover.markAccepted()
 			return &seguepb.LogEnd{EndSequence: term.getEnd(), HandoverTerm: term.nonce}, nil
 		case <-time.After(releaseProgressDelay):

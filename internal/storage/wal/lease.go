@@ -108,9 +108,8 @@ func (t *term) probeBucket(ctx context.Context) error {
 		if i == probeCount {
 			return t.checkExpiredLease(ctx)
 		}
-		prefix, exists, err := t.bucket.probeChunk(ctx, end+uint64(i))
-		// Another owner's data chunk, or a damaged fence, ends the term like an intact fence.
-		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
+		isForeign, err := t.hasForeignChunk(ctx, end+uint64(i))
+		if isForeign {
 			return t.noteSuccessor()
 		}
 		return err
@@ -122,6 +121,12 @@ func (t *term) probeBucket(ctx context.Context) error {
 		t.extendLease(startedAt)
 	}
 	return err
+}
+
+// hasForeignChunk counts another owner's data chunk, and a damaged fence, like an intact fence.
+func (t *term) hasForeignChunk(ctx context.Context, sequence uint64) (bool, error) {
+	prefix, exists, err := t.bucket.probeChunk(ctx, sequence)
+	return exists && !chunk.HasOwnerNonce(prefix, t.nonce), err
 }
 
 // noteSuccessor returns errFenced, and ends the term unless a handover expects the successor. The lease then still

@@ -11,7 +11,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -31,9 +30,8 @@ type unacknowledgedChunk struct {
 	sequence  uint64
 	appends   []*pendingAppend
 	byteCount int
-	// These are the clock values before and after its PUT.
-	startedAt, writtenAt time.Duration
-	copied               *chunkCopy
+	writtenAt time.Duration
+	copied    *chunkCopy
 }
 
 // storeEnds keeps the stored end close to the term's end. It returns after the term has ended.
@@ -119,7 +117,7 @@ func (t *term) acknowledgeChunksLocked() {
 }
 
 func (t *term) isOverdue(written unacknowledgedChunk) bool {
-	return t.config.Clock()-written.startedAt >= leaseDuration
+	return t.config.Clock()-written.writtenAt >= leaseDuration
 }
 
 // checkOverdueChunks ends the term if a successor has the key of an overdue chunk. The bucket has then lost that
@@ -134,8 +132,8 @@ func (t *term) checkOverdueChunks(ctx context.Context) error {
 	}
 	t.mutex.Unlock()
 	return runParallel(ctx, len(sequences), func(ctx context.Context, i int) error {
-		prefix, exists, err := t.bucket.probeChunk(ctx, sequences[i])
-		if exists && !chunk.HasOwnerNonce(prefix, t.nonce) {
+		isForeign, err := t.hasForeignChunk(ctx, sequences[i])
+		if isForeign {
 			t.cancel(errFenced)
 			return errFenced
 		}

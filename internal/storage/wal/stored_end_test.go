@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,22 +197,33 @@ func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) 
 }
 
 func TestPausedOwnerAcknowledgesNoLostChunkWhoseKeyASuccessorHasTaken(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		paused := c.startOwner("a", Limits{})
-		time.Sleep(time.Second)
-		unblock := paused.blockRequests(func(request objstore.Request) bool {
-			return request.Method == "PUT" && (isStoredEndKey(request.Key) || isCopyKey(request.Key))
+	for _, hasResponse := range []bool{false, true} {
+		runCluster(t, func(c *testCluster) {
+			paused, resumed := c.startOwner("a", Limits{}), make(chan struct{})
+			time.Sleep(time.Second)
+			var hasSentChunk atomic.Bool
+			paused.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+				if !isChunkRequest(request, "PUT", 2) || hasSentChunk.Swap(true) {
+					<-resumed
+				}
+				err := apply()
+				if !hasResponse {
+					<-resumed
+				}
+				return err
+			})
+			paused.etcdDown.Store(true)
+			loggedSequence := make(chan uint64, 1)
+			go func() {
+				response, _ := paused.Append(c.ctx, makeRequest(1, 2, false))
+				loggedSequence <- response.GetSequence()
+			}()
+			c.waitForChunk(2)
+			c.replaceObject(formatTestKey(2), nil)
+			c.startOwner("b", Limits{})
+			close(resumed)
+			require.Zero(c, <-loggedSequence)
+			require.Empty(c, c.readValues())
 		})
-		loggedSequence := make(chan uint64, 1)
-		go func() {
-			response, _ := paused.Append(c.ctx, makeRequest(1, 2, false))
-			loggedSequence <- response.GetSequence()
-		}()
-		c.waitForChunk(2)
-		c.replaceObject(formatTestKey(2), nil)
-		c.startOwner("b", Limits{})
-		unblock()
-		require.Zero(c, <-loggedSequence)
-		require.Empty(c, c.readValues())
-	})
+	}
 }
