@@ -18,6 +18,8 @@ var ErrInvalidExpression = errors.New("invalid filter expression")
 type Program struct {
 	root    predicate
 	columns ColumnSet
+	// literalTest may be nil.
+	literalTest *literalTest
 }
 
 // ColumnSet has a bit for each column index. The last bit stands for every index from it on.
@@ -44,7 +46,7 @@ func Compile(collection *seguepb.Schema, expression *seguepb.Expression) (*Progr
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Program{root: root, columns: c.columns}, nil
+	return &Program{root: root, columns: c.columns, literalTest: findLiteralTest(root)}, nil
 }
 
 type compiler struct {

@@ -23,6 +23,8 @@ type Selection struct {
 	indexes  *Indexes
 	verifier Verifier
 	rowCount int
+	// literalTest is that of the Program.
+	literalTest *literalTest
 
 	isPlanned bool
 	// Each conjunct of root is in conditions or in residuals. The first condition, the leader, has the fewest rows.
@@ -53,7 +55,7 @@ func (s *Selection) Bind(program *Program, table *Table, rowCount int, checkpoin
 	s.evaluator = evaluator{columns: table.Columns, checkpoint: checkpoint}
 	s.indexes, s.verifier, s.rowCount = table.Indexes, table.Verifier, rowCount
 	if program != nil {
-		s.root, s.undecidedColumns = program.root, program.columns
+		s.root, s.undecidedColumns, s.literalTest = program.root, program.columns, program.literalTest
 	}
 	if s.scratch == nil {
 		s.scratch = new(selectionScratch)
@@ -179,10 +181,15 @@ func (s *Selection) EstimateScannedRows() int {
 	switch leader := s.getLeader(); {
 	case s.root == nil:
 		return 0
-	case !s.isIndexFaster() && len(s.rowTests) > 0:
-		return s.EstimateMaskedCount() + s.rowCount/maskRows
 	case !s.isIndexFaster():
-		return s.rowCount
+		count := s.rowCount
+		if len(s.rowTests) > 0 {
+			count = s.EstimateMaskedCount() + s.rowCount/maskRows
+		}
+		if s.literalTest != nil {
+			count = min(count, s.rowCount/literalScanRatio+s.EstimateCount())
+		}
+		return count
 	case s.isLeaderSufficient():
 		return s.rowCount - leader.indexedRowCount
 	default:
@@ -226,7 +233,11 @@ func (s *Selection) appendScannedRows(rows []uint32, firstScanned int) []uint32 
 			s.reads.addRows(integers.columnIndex, first, end)
 			continue
 		}
-		for word, mask := range s.MaskRows(uint32(first), uint32(end)) {
+		masks := s.MaskRows(uint32(first), uint32(end))
+		if s.literalTest != nil && literalScanRatio*countBits(masks) > end-first {
+			s.literalTest.narrowMasks(&s.evaluator, first, end, masks, &s.scratch.maskScratch)
+		}
+		for word, mask := range masks {
 			for ; mask != 0; mask &= mask - 1 {
 				if row := uint32(first + maskRows*word + bits.TrailingZeros64(mask)); s.Matches(row) {
 					rows = append(rows, row)

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -211,4 +212,11 @@ func fillMasks(masks []uint64, rowCount int) []uint64 {
 	}
 	masks[len(masks)-1] >>= maskRows*len(masks) - rowCount
 	return masks
+}
+
+func countBits(masks []uint64) (count int) {
+	for _, mask := range masks {
+		count += bits.OnesCount64(mask)
+	}
+	return count
 }

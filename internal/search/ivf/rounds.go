@@ -17,7 +17,11 @@ func (p *plan) isMostlyTesting() bool {
 
 // getSpeculativeCount returns the lists whose rows can be tested for maxSpeculativeShare of an exact scan's cost.
 func (p *plan) getSpeculativeCount() float32 {
-	return maxSpeculativeShare * filterCallCost / filterTestCost * float32(p.codebook.ListCount())
+	var scanCost, rowCount float32
+	for index := range p.sources {
+		scanCost, rowCount = scanCost+p.sources[index].appendCost, rowCount+p.sources[index].rowCount
+	}
+	return maxSpeculativeShare * scanCost / (filterTestCost * rowCount) * float32(p.codebook.ListCount())
 }
 
 // planFirstRound sets the target count of p.
