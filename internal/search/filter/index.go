@@ -130,8 +130,8 @@ type scalarIndex struct {
 	// fences[i] is the value of rows[i*fenceStride]. A search finds its block here, without the two
 	// dependent cache misses of each step in rows.
 	fences []value
-	// fenceKeys holds getSortKey of each fence, and topKeys every topStride-th of those.
-	fenceKeys, topKeys []uint64
+	// The last of keyLevels holds getSortKey of each fence, and each other one every keyStride-th key of the next.
+	keyLevels [][]uint64
 	// commonPrefix starts every string in fences. The keys omit it.
 	commonPrefix string
 	// An index with a dictionary has no fences. The rows of dictionary[i] are rows[starts[i]:starts[i+1]].
@@ -156,7 +156,7 @@ func (t *Table) CountRows(target IndexTarget) int { return t.Columns[target.sour
 func (t *Table) VisitIndexMemory(visit func([]byte)) {
 	if list := t.Indexes.list.Load(); list != nil {
 		for _, entry := range *list {
-			for _, data := range [][]byte{entry.index.values.Data, entry.index.buckets, column.Cast[byte](entry.index.rows), column.Cast[byte](entry.index.fenceKeys)} {
+			for _, data := range [][]byte{entry.index.values.Data, entry.index.buckets, column.Cast[byte](entry.index.rows), column.Cast[byte](entry.index.getFenceKeys())} {
 				visit(data)
 			}
 		}

@@ -26,7 +26,24 @@ func TestScanByALiteralFindsTheRowsThatMatchOneByOne(t *testing.T) {
 	}
 	table, testedCount := makeTable(t, rows), 0
 	for range 150 {
-		pattern := "%" + generateText(7, "a", "a", "b", "c", "é", "%", "_", `\%`, `\_`, `\\`, `\a`) + pickOne(random, "%", "")
+		pattern := "%" + generateText(
+			7,
+			"a",
+			"a",
+			"b",
+			"c",
+			"é",
+			"%",
+			"_",
+			`\%`,
+			`\_`,
+			`\\`,
+			`\a`,
+		) + pickOne(
+			random,
+			"%",
+			"",
+		)
 		text := pickOne(random, "name like {pattern}", "age > 0 and name like {pattern}", "not name like {pattern}")
 		program := compileText(t, text, map[string]any{"pattern": pattern})
 		buildIndexes(program, table)

@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/internal/base/simd"
-	"github.com/segue-db/segue/internal/model/column"
 )
 
 const (
 	// fenceStride is the number of sorted rows per fence.
 	fenceStride = 64
-	topStride   = 32
+	// keyStride is the number of keys per key of the next higher level.
+	keyStride = 32
 	// valueStride divides the rows between two fences into two steps.
 	valueStride = 8
 )
@@ -49,51 +49,113 @@ func (x *scalarIndex) indexFences() {
 			}
 		}
 	}
-	x.fenceKeys = make([]uint64, len(x.fences))
+	keys := make([]uint64, len(x.fences))
 	for index, fence := range x.fences {
-		if x.fenceKeys[index] = x.getSortKey(fence); index%topStride == 0 {
-			x.topKeys = append(x.topKeys, x.fenceKeys[index])
+		keys[index] = x.getSortKey(fence)
+	}
+	for x.keyLevels = [][]uint64{keys}; len(keys) > keyStride; x.keyLevels = slices.Insert(x.keyLevels, 0, keys) {
+		lower := keys
+		keys = make([]uint64, (len(lower)+keyStride-1)/keyStride)
+		for index := range keys {
+			keys[index] = lower[index*keyStride]
 		}
 	}
 }
 
-// search returns the first rank whose value satisfies isReached, which changes at boundary. A null
-// boundary means that it is unknown.
+// rankSearch finds the first rank whose value satisfies isReached, which changes at boundary. A null boundary means that
+// it is unknown.
+type rankSearch struct {
+	boundary  value
+	isReached func(value) bool
+	key       uint64
+	// The result is in [first, end], and is first after searchRanks.
+	first, end int
+}
+
 func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
-	if x.starts != nil {
-		return int(
-			x.starts[sort.Search(len(x.dictionary), func(entry int) bool { return isReached(x.dictionary[entry]) })],
-		)
-	}
-	fence := x.searchFences(x.getSortKey(boundary), isReached)
-	// The rank is in [first, end].
-	first, end := max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
-	simd.Prefetch(column.Cast[byte](x.rows[first:end]))
-	for _, stride := range [...]int{valueStride, 1} {
-		for rank := first + stride - 1; rank < end; rank += stride {
-			data := x.values.Bytes(int(x.rows[rank]))
-			simd.Prefetch(data[:min(len(data), 1)])
-		}
-		isGroupReached := func(group int) bool { return isReached(x.load(first + (group+1)*stride - 1)) }
-		first += stride * sort.Search((end-first)/stride, isGroupReached)
-		end = min(end, first+stride-1)
-	}
-	return first
+	searches := [1]rankSearch{{boundary: boundary, isReached: isReached}}
+	x.searchRanks(searches[:])
+	return searches[0].first
 }
 
-// searchFences returns the first fence that satisfies isReached. key is that of the boundary, or 0.
-func (x *scalarIndex) searchFences(key uint64, isReached func(value) bool) int {
-	topCount, _ := slices.BinarySearch(x.topKeys, key)
-	fence := max(topCount-1, 0) * topStride
-	keys := x.fenceKeys[fence:min(topCount*topStride, len(x.fenceKeys))]
-	simd.Prefetch(column.Cast[byte](keys))
-	offset, _ := slices.BinarySearch(keys, key)
-	fence += offset
-	if key == 0 || fence < len(x.fences) && x.fenceKeys[fence] == key {
-		fences := x.fences[fence:]
-		fence += sort.Search(len(fences), func(index int) bool { return isReached(fences[index]) })
+// searchRanks advances the searches in turns, so that their cache misses overlap.
+func (x *scalarIndex) searchRanks(searches []rankSearch) {
+	if x.starts != nil {
+		for index := range searches {
+			s := &searches[index]
+			entry := sort.Search(len(x.dictionary), func(entry int) bool { return s.isReached(x.dictionary[entry]) })
+			s.first = int(x.starts[entry])
+		}
+		return
 	}
-	return fence
+	for index := range searches {
+		searches[index].key = x.getSortKey(searches[index].boundary)
+	}
+	x.countLowerKeys(searches)
+	for index := range searches {
+		s := &searches[index]
+		fence := x.findFence(s)
+		s.first, s.end = max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
+		simd.PrefetchValues(x.rows[s.first:s.end])
+	}
+	for _, stride := range [...]int{valueStride, 1} {
+		for index := range searches {
+			for rank := searches[index].first + stride - 1; rank < searches[index].end; rank += stride {
+				data := x.values.Bytes(int(x.rows[rank]))
+				simd.Prefetch(data[:min(len(data), 1)])
+			}
+		}
+		for index := range searches {
+			s := &searches[index]
+			isGroupReached := func(group int) bool { return s.isReached(x.load(s.first + (group+1)*stride - 1)) }
+			s.first += stride * sort.Search((s.end-s.first)/stride, isGroupReached)
+			s.end = min(s.end, s.first+stride-1)
+		}
+	}
+}
+
+// countLowerKeys sets first of each search to the number of fences whose key is lower than its own.
+func (x *scalarIndex) countLowerKeys(searches []rankSearch) {
+	for level, keys := range x.keyLevels {
+		for index := range searches {
+			s, count := &searches[index], 1
+			if level > 0 {
+				count = s.first
+			}
+			s.first, s.end = max(count-1, 0)*keyStride, min(count*keyStride, len(keys))
+			simd.PrefetchValues(keys[s.first:s.end])
+		}
+		for index := range searches {
+			s := &searches[index]
+			offset, _ := slices.BinarySearch(keys[s.first:s.end], s.key)
+			s.first += offset
+		}
+	}
+}
+
+// findFence follows countLowerKeys, and returns the first fence that satisfies s.isReached.
+func (x *scalarIndex) findFence(s *rankSearch) int {
+	fences, keys := x.fences[s.first:], x.getFenceKeys()[s.first:]
+	if len(keys) == 0 || s.key != 0 && keys[0] != s.key || s.isReached(fences[0]) {
+		return s.first
+	}
+	if s.key != 0 {
+		next := [1]rankSearch{{key: s.key + 1}}
+		x.countLowerKeys(next[:])
+		fences = x.fences[s.first:next[0].first]
+	}
+	// Fences with one key usually have one value.
+	if !s.isReached(fences[len(fences)-1]) {
+		return s.first + len(fences)
+	}
+	return s.first + sort.Search(len(fences), func(index int) bool { return s.isReached(fences[index]) })
+}
+
+func (x *scalarIndex) getFenceKeys() []uint64 {
+	if len(x.keyLevels) == 0 {
+		return nil
+	}
+	return x.keyLevels[len(x.keyLevels)-1]
 }
 
 func (i *interval) isReached(v value) bool { return !i.isBelow(v) }
@@ -112,11 +174,14 @@ type indexReader struct {
 	reads *readLog
 }
 
-// findRank is scalarIndex.search. The result of a binary search is right if the two values beside it are intact.
+// findRank is scalarIndex.search.
 func (r indexReader) findRank(boundary value, isReached func(value) bool) int {
-	x := r.index
-	rank := x.search(boundary, isReached)
-	if x.starts == nil && r.reads.maxRowCount > 0 {
+	return r.recordRank(r.index.search(boundary, isReached))
+}
+
+// recordRank returns rank. The result of a binary search is right if the two values beside it are intact.
+func (r indexReader) recordRank(rank int) int {
+	if x := r.index; x.starts == nil && r.reads.maxRowCount > 0 {
 		for _, row := range x.rows[max(rank-1, 0):min(rank+1, len(x.rows))] {
 			r.reads.addRow(x.source.columnIndex, int(row))
 		}
@@ -126,8 +191,13 @@ func (r indexReader) findRank(boundary value, isReached func(value) bool) int {
 
 // findSpan returns the ranks of the values in bounds.
 func (r indexReader) findSpan(bounds *interval) span {
-	first := r.findRank(bounds.lower.value, bounds.isReached)
-	return span{r.index, first, max(first, r.findRank(bounds.upper.value, bounds.isAbove))}
+	searches := [...]rankSearch{
+		{boundary: bounds.lower.value, isReached: bounds.isReached},
+		{boundary: bounds.upper.value, isReached: bounds.isAbove},
+	}
+	r.index.searchRanks(searches[:])
+	first := r.recordRank(searches[0].first)
+	return span{r.index, first, max(first, r.recordRank(searches[1].first))}
 }
 
 // findPrefixSpan returns the ranks of the strings that start with prefix.

@@ -145,16 +145,26 @@ type bucketRange struct {
 }
 
 // findBuckets returns the buckets of the ranks [first, end), which are not empty.
-func (k *sketch) findBuckets(first, end int) bucketRange {
-	low, high := sort.SearchInts(k.bucketStarts, first+1)-1, sort.SearchInts(k.bucketStarts, end)-1
+func (x *scalarIndex) findBuckets(first, end int) bucketRange {
+	low, high := x.findBucket(first), x.findBucket(end-1)
 	result := bucketRange{byte(low), byte(high), low, high + 1}
-	if k.bucketStarts[low] < first {
+	if x.bucketStarts[low] < first {
 		result.innerLow++
 	}
-	if k.bucketStarts[high+1] > end {
+	if x.bucketStarts[high+1] > end {
 		result.innerEnd--
 	}
 	return result
+}
+
+// findBucket returns the bucket of rank.
+func (x *scalarIndex) findBucket(rank int) int {
+	// Without repeated values the buckets have equal sizes, so this guess saves the cache misses of a search.
+	guess := rank * (len(x.bucketStarts) - 1) / len(x.rows)
+	if x.bucketStarts[guess] <= rank && rank < x.bucketStarts[guess+1] {
+		return guess
+	}
+	return sort.SearchInts(x.bucketStarts, rank+1) - 1
 }
 
 // bucketTest passes the rows of index whose bucket is in one of ranges.
