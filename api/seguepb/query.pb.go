@@ -803,8 +803,11 @@ type ReadResponse struct {
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
 	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
 	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a filtered search: ivf.Searcher.GetLevelFactor of the last query vector, in percent, and at least 1.
+	// A node that predates it reports 0.
+	LevelFactorPercent uint32 `protobuf:"varint,15,opt,name=level_factor_percent,json=levelFactorPercent,proto3" json:"level_factor_percent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -933,6 +936,13 @@ func (x *ReadResponse) GetDistanceResiduals() []float32 {
 		return x.DistanceResiduals
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetLevelFactorPercent() uint32 {
+	if x != nil {
+		return x.LevelFactorPercent
+	}
+	return 0
 }
 
 type PrefetchRequest struct {
@@ -1095,7 +1105,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShare\x12\x16\n" +
 	"\x06effort\x18\x0e \x01(\rR\x06effortB\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xb6\x04\n" +
+	"\r_max_distance\"\xe8\x04\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1112,7 +1122,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0ebacklog_age_ms\x18\r \x01(\rR\fbacklogAgeMs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
-	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResidualsB\x0e\n" +
+	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x120\n" +
+	"\x14level_factor_percent\x18\x0f \x01(\rR\x12levelFactorPercentB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +

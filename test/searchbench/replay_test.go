@@ -43,6 +43,7 @@ type replayTotals struct {
 	searchCount                    float64
 	rankTime, shardTime            time.Duration
 	listCount, codeCount, rowCount int
+	probeBytes                     int
 }
 
 // addWork adds sign times the work of all replicas so far.
@@ -65,11 +66,12 @@ func evictCaches(data []byte) {
 }
 
 // replaySearch times request on one core.
-func (c *collection) replaySearch(request *seguepb.ReadRequest, totals *replayTotals, evicted []byte) {
+func (c *collection) replaySearch(s *searchCase, request *seguepb.ReadRequest, totals *replayTotals, evicted []byte) {
 	start := time.Now()
-	c.rankLists(request)
+	c.rankLists(s, request)
 	totals.rankTime += time.Since(start)
 	totals.searchCount++
+	totals.probeBytes += len(request.Search.Probes[0])
 	totals.addWork(c, -1)
 	for shardIndex := range c.views {
 		evictCaches(evicted)
@@ -104,7 +106,7 @@ func (c *collection) replayCases(cases []searchCase) {
 			// The option -tagfocus of pprof selects a case.
 			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("case", cases[index].name)))
 			request, _ := c.makeRequest(&cases[index], *recallQueriesFlag+query)
-			c.replaySearch(request, &totals[index], evicted)
+			c.replaySearch(&cases[index], request, &totals[index], evicted)
 		}
 		var mixedTime, mixedRecall float64
 		for index, total := range totals {
@@ -118,7 +120,7 @@ func (c *collection) replayCases(cases []searchCase) {
 	for index, total := range totals {
 		count := max(total.searchCount, 1)
 		fmt.Printf(
-			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f rows %.4f recall\n",
+			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f rows %.4f recall %5.0f probe-bytes\n",
 			cases[index].name,
 			total.shardTime.Seconds()*1e6/count,
 			total.rankTime.Seconds()*1e6/count,
@@ -128,6 +130,7 @@ func (c *collection) replayCases(cases []searchCase) {
 			float64(total.codeCount)/count,
 			float64(total.rowCount)/count,
 			recalls[index],
+			float64(total.probeBytes)/count,
 		)
 	}
 }

@@ -43,6 +43,8 @@ const (
 	Downgrade
 	// PartitionedRuns is the field RewriteTask.partition_depth.
 	PartitionedRuns
+	// OrderedLevels states that the levels of Search.probes have their groups best first, which saves a node their order.
+	OrderedLevels
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -77,6 +79,7 @@ var definitions = []struct {
 	{Rehearsal, "rehearsal", 0},
 	{Downgrade, "downgrade", 0},
 	{PartitionedRuns, "partitioned_runs", 0},
+	{OrderedLevels, "ordered_levels", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -91,17 +91,18 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	}
 
 	e.query = ivf.Query{
-		Metric:       search.GetMetric(),
-		K:            int(e.request.GetLimit()),
-		Exact:        search.GetExact(),
-		MinDistance:  search.MinDistance,
-		MaxDistance:  search.MaxDistance,
-		HashFraction: search.GetHashFraction(),
-		CompareTies:  e.compareHits,
-		ReturnsShare: search.GetReturnsShare(),
-		Effort:       ivf.Effort(search.GetEffort()),
-		Checkpoint:   &e.checkpoint,
-		UsesFloat32:  !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
+		Metric:           search.GetMetric(),
+		K:                int(e.request.GetLimit()),
+		Exact:            search.GetExact(),
+		MinDistance:      search.MinDistance,
+		MaxDistance:      search.MaxDistance,
+		HashFraction:     search.GetHashFraction(),
+		CompareTies:      e.compareHits,
+		ReturnsShare:     search.GetReturnsShare(),
+		Effort:           ivf.Effort(search.GetEffort()),
+		Checkpoint:       &e.checkpoint,
+		UsesFloat32:      !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
+		HasOrderedLevels: feature.Set(e.request.GetRequiredFeatures()).Contains(feature.OrderedLevels),
 		// An iterator returns rows of equal score by key, also across pages.
 		OmitsResiduals: e.request.GetIteration() != nil,
 	}
@@ -131,6 +132,9 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		if e.hits = append(e.hits, hits...); len(e.hits) > maxResultRows {
 			return newTooLargeError(len(e.hits))
 		}
+	}
+	if e.program != nil {
+		e.response.LevelFactorPercent = uint32(100*searcher.GetLevelFactor()) + 1
 	}
 	e.readLog.VerifyReads()
 	e.verifyReads()

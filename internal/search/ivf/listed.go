@@ -5,54 +5,85 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/segue-db/segue/internal/base/simd"
 )
+
+// listing is the candidates of the filter in a scanListed source.
+type listing struct {
+	isListed bool
+	// listedLists has the list of each of listedRows. They can alias OrderedCodes.
+	listedRows, listedLists []uint32
+	// scannedMasks has a bit for each candidate that needs no more scanning.
+	scannedMasks []uint64
+	// listedLevels has the level of each of listedLists at a time when the plan had filledGroupCount groups.
+	listedLevels     []byte
+	filledGroupCount int
+}
 
 // listedScratch is the scratch memory of scanListed.
 type listedScratch struct {
-	// listedRows holds the filter's candidates in the scanListed sources, and listedLists their lists.
-	listedRows, listedLists []uint32
-	// selectedRows and selectedLists hold those of one source and round.
-	selectedRows, selectedLists []uint32
+	// These hold the elements of each listing.
+	rowBuffer, listBuffer []uint32
+	scannedBuffer         []uint64
+	listedLevelBuffer     []byte
+	// selectedIndexes has the candidates of one source and round.
+	selectedIndexes []uint32
+	selectedLists   []uint32
 }
 
-// listCandidates lists the filter's candidates in one source, except those of the lists that it has probed.
+func (l *listedScratch) resetListings() {
+	l.rowBuffer, l.listBuffer = l.rowBuffer[:0], l.listBuffer[:0]
+	l.scannedBuffer, l.listedLevelBuffer = l.scannedBuffer[:0], l.listedLevelBuffer[:0]
+}
+
+// extendBuffer appends count arbitrary elements to buffer, and returns them.
+func extendBuffer[Element any](buffer *[]Element, count int) []Element {
+	start := len(*buffer)
+	*buffer = slices.Grow(*buffer, count)[:start+count]
+	return (*buffer)[start:]
+}
+
+// listCandidates lists the filter's candidates in one source. Those of the lists that it has probed count as scanned.
 func (s *Searcher) listCandidates(p *plan, probed *probedSource) {
-	start := len(s.listedRows)
-	s.listedRows = probed.filter.AppendCandidates(s.listedRows)
-	s.listedLists = s.appendLists(s.listedLists, probed, s.listedRows[start:])
-	rows, lists := s.listedRows[start:], s.listedLists[start:]
-	s.query.Checkpoint.ShouldStop(time.Duration(listedRowCost * len(rows)))
-	count := len(rows)
+	if selection := &probed.selection; selection.Codes != nil && selection.FirstRank < selection.EndRank {
+		probed.listedRows = selection.Codes.rankRows[selection.FirstRank:selection.EndRank]
+		probed.listedLists = selection.Codes.rankLists[selection.FirstRank:selection.EndRank]
+	} else {
+		s.lookUpCandidates(probed)
+	}
+	wordCount := (len(probed.listedRows) + 63) / 64
+	probed.isListed, probed.scannedMasks = true, extendBuffer(&s.scannedBuffer, wordCount)
+	probed.listedLevels = extendBuffer(&s.listedLevelBuffer, 64*wordCount)
+	if clear(probed.scannedMasks); wordCount == 0 {
+		return
+	}
+	// The shift leaves the bits after the last candidate.
+	probed.scannedMasks[wordCount-1] = math.MaxUint64 << (len(probed.listedRows) - 64*(wordCount-1))
 	if p.probedCount > 0 {
-		count, p.masks = 0, resetBitmap(p.masks, p.codebook.ListCount())
+		p.masks = resetBitmap(p.masks, p.codebook.ListCount())
 		for _, probe := range p.probes[:p.nextProbe] {
 			setBit(p.masks, probe.list)
 		}
-		for offset, list := range lists {
-			rows[count], lists[count] = rows[offset], list
-			if !testBit(p.masks, list) {
-				count++
-			}
+		for index, list := range probed.listedLists {
+			probed.scannedMasks[index/64] |= p.masks[list/64] >> (list % 64) & 1 << (index % 64)
 		}
 	}
-	probed.isListed, probed.listedStart, probed.listedEnd = true, start, start+count
 }
 
-// appendLists appends the list of each of the candidates of a source.
-func (s *Searcher) appendLists(lists []uint32, probed *probedSource, candidates []uint32) []uint32 {
-	if selection := &probed.selection; selection.Codes != nil &&
-		selection.EndRank-selection.FirstRank == len(candidates) {
-		return append(lists, selection.Codes.rankLists[selection.FirstRank:selection.EndRank]...)
-	}
-	start := len(lists)
-	lists = append(lists, candidates...)
+// lookUpCandidates sets listedRows and listedLists without OrderedCodes.
+func (s *Searcher) lookUpCandidates(probed *probedSource) {
+	start := len(s.rowBuffer)
+	s.rowBuffer = probed.filter.AppendCandidates(s.rowBuffer)
+	s.listBuffer = append(s.listBuffer, s.rowBuffer[start:]...)
+	probed.listedRows, probed.listedLists = s.rowBuffer[start:], s.listBuffer[start:]
 	if index := s.sources[probed.source].Index; index != nil {
-		index.prefetchLists(lists[start:])
-		index.convertToLists(lists[start:])
+		index.prefetchLists(probed.listedLists)
+		index.convertToLists(probed.listedLists)
 	} else {
-		probed.buffer.convertToLists(lists[start:])
+		probed.buffer.convertToLists(probed.listedLists)
 	}
-	return lists
+	s.query.Checkpoint.ShouldStop(time.Duration(listedRowCost * len(probed.listedRows)))
 }
 
 // isSmallTenant reports whether the candidates are few, and occupy clearly fewer lists than random rows would. The
@@ -79,59 +110,62 @@ func (s *Searcher) isSmallTenant(p *plan) bool {
 		}
 		s.setMethod(probed, scanListed)
 		s.listCandidates(p, probed)
-		for _, list := range s.listedLists[probed.listedStart:probed.listedEnd] {
+		for _, list := range probed.listedLists {
 			setBit(p.masks, list)
 		}
-		rowCount += float64(probed.listedEnd - probed.listedStart)
+		rowCount += float64(len(probed.listedLists))
 	}
 	listCount := float64(p.codebook.ListCount())
 	return float64(countBits(p.masks)) < maxOccupancy*listCount*(1-math.Exp(-rowCount/listCount))
 }
 
-// selectListedRows moves the listed candidates whose lists have at most level to selectedRows and selectedLists.
-func (s *Searcher) selectListedRows(p *plan, probed *probedSource, level byte) {
-	rows, lists := s.listedRows[probed.listedStart:probed.listedEnd], s.listedLists[probed.listedStart:probed.listedEnd]
-	selectedRows, selectedLists := resize(s.selectedRows, len(rows)), resize(s.selectedLists, len(rows))
-	levels, count := p.levels, 0
-	for offset, list := range lists {
-		row := rows[offset]
-		rows[offset-count], lists[offset-count] = row, list
-		selectedRows[count], selectedLists[count] = row, list
-		// The increment compiles without a branch.
-		if levels[list] <= level {
-			count++
+// selectCandidates sets selectedIndexes to the candidates that are not scanned, and whose lists have at most level.
+func (s *Searcher) selectCandidates(p *plan, probed *probedSource, level byte) {
+	if level < maxLevel && probed.filledGroupCount < p.filledGroupCount {
+		gatherLevels(probed.listedLevels, p.levels, probed.listedLists)
+		probed.filledGroupCount = p.filledGroupCount
+		s.query.Checkpoint.ShouldStop(time.Duration(len(probed.listedLists)))
+	}
+	p.masks = resize(p.masks, len(probed.scannedMasks))
+	simd.MaskRange(probed.listedLevels, p.masks, 0, level)
+	s.selectedIndexes = takeNewBits(s.selectedIndexes[:0], p.masks, probed.scannedMasks)
+}
+
+func gatherLevels(gathered, levels []byte, lists []uint32) {
+	const stepRows, prefetchRows = 512, 1024
+	simd.PrefetchValues(lists[:min(len(lists), prefetchRows)])
+	for ; len(lists) >= stepRows; lists, gathered = lists[stepRows:], gathered[stepRows:] {
+		simd.PrefetchValues(lists[min(len(lists), prefetchRows):min(len(lists), prefetchRows+stepRows)])
+		from, to := (*[stepRows]uint32)(lists), (*[stepRows]byte)(gathered)
+		for index := 0; index < stepRows-3; index += 4 {
+			to[index], to[index+1] = levels[from[index]], levels[from[index+1]]
+			to[index+2], to[index+3] = levels[from[index+2]], levels[from[index+3]]
 		}
 	}
-	s.selectedRows, s.selectedLists = selectedRows[:count], selectedLists[:count]
-	probed.listedEnd -= count
-	s.query.Checkpoint.ShouldStop(time.Duration(len(rows)))
+	for index, list := range lists {
+		gathered[index] = levels[list]
+	}
 }
 
 // scanListedRows scans the remaining listed candidates of the best p.targetCount lists.
 func (s *Searcher) scanListedRows(p *plan) {
+	level := byte(maxLevel)
 	// A first round of all lists needs no levels.
-	isRanked := len(p.levels) > 0 || p.targetCount < p.codebook.ListCount()
-	var level byte
-	p.prepareMeasures()
-	if isRanked {
+	if p.prepareMeasures(); len(p.levels) > 0 || p.targetCount < p.codebook.ListCount() {
 		level = p.findLevel(p.targetCount)
 	}
 	for index := range p.sources {
 		probed := &p.sources[index]
-		if probed.method != scanListed {
+		if probed.method != scanListed || len(probed.listedRows) == 0 {
 			continue
 		}
-		if isRanked {
-			s.selectListedRows(p, probed, level)
-		} else {
-			s.selectedRows = append(s.selectedRows[:0], s.listedRows[probed.listedStart:probed.listedEnd]...)
-			s.selectedLists = append(s.selectedLists[:0], s.listedLists[probed.listedStart:probed.listedEnd]...)
-			probed.listedEnd = probed.listedStart
-		}
+		s.selectCandidates(p, probed, level)
 		if probed.buffer != nil {
 			s.queueBufferedRows(probed)
-		} else {
-			s.collectListedRows(p, probed)
+			continue
+		}
+		for indexes := range slices.Chunk(s.selectedIndexes, listsPerBatch) {
+			s.collectListedRows(p, probed, indexes)
 		}
 	}
 	s.scanSlices(p)
@@ -141,7 +175,10 @@ func (s *Searcher) scanListedRows(p *plan) {
 // queueBufferedRows has the selected unflushed rows scored exactly, because a row does not locate its code.
 func (s *Searcher) queueBufferedRows(probed *probedSource) {
 	s.rows = s.rows[:0]
-	for rows := range slices.Chunk(s.selectedRows, batchRows) {
+	for rows := range slices.Chunk(s.selectedIndexes, batchRows) {
+		for offset, index := range rows {
+			rows[offset] = probed.listedRows[index]
+		}
 		for mask := probed.filter.MatchRows(rows); mask != 0; mask &= mask - 1 {
 			s.rows = append(s.rows, rows[bits.TrailingZeros64(mask)])
 		}
@@ -149,23 +186,16 @@ func (s *Searcher) queueBufferedRows(probed *probedSource) {
 	s.queueRows(probed.source)
 }
 
-// collectListedRows queues each run of consecutive selected rows.
-func (s *Searcher) collectListedRows(p *plan, probed *probedSource) {
-	rows, lists := s.selectedRows, s.selectedLists
-	for offset := 0; offset < len(rows); {
-		count := 0
-		for ; offset < len(rows) && count < listsPerBatch; offset++ {
-			if count > 0 && rows[offset] == s.listRanges[count-1].end && lists[offset] == s.lists[count-1] {
-				s.listRanges[count-1].end++
-				continue
-			}
-			s.lists[count], s.listRanges[count] = lists[offset], positionRange{rows[offset], rows[offset] + 1}
-			count++
-		}
-		p.estimateListDistances(s.lists[:count], s.distances[:count])
-		for index, list := range s.lists[:count] {
-			s.terms[index] = p.makeTerms(list, p.getSortedRank(list), s.distances[index])
-		}
-		s.addRanges(p, probed.layout.Codes, probed.source, s.listRanges[:count])
+// collectListedRows queues at most listsPerBatch candidates.
+func (s *Searcher) collectListedRows(p *plan, probed *probedSource, indexes []uint32) {
+	lists, distances := s.lists[:len(indexes)], s.distances[:len(indexes)]
+	simd.PrefetchElements(probed.listedRows, indexes)
+	for offset, index := range indexes {
+		lists[offset] = probed.listedLists[index]
+	}
+	p.estimateListDistances(lists, distances)
+	for offset, list := range lists {
+		terms, row := p.makeTerms(list, p.getSortedRank(list), distances[offset]), probed.listedRows[indexes[offset]]
+		s.addSlice(p, probed.layout.Codes, probed.source, &terms, row, row+1)
 	}
 }

@@ -32,8 +32,9 @@ type OrderedCodes struct {
 	// each step up to stepCount. A list with more rows than an entry can count is scanned whole.
 	starts               []uint16
 	stepShift, stepCount int
-	// rankLists has the list of each row in the order of the field's values. It saves scanListed two cache misses per row.
-	rankLists []uint32
+	// rankRows has the rows in the order of the field's values, and rankLists their lists. That saves scanListed two
+	// cache misses per row.
+	rankRows, rankLists []uint32
 }
 
 // BucketSelection is a set of the buckets of one field, which has every matching row.
@@ -70,7 +71,7 @@ func (x *Index) GetOrderedBytes(bucketCount int) int {
 }
 
 // OrderCodes needs CanOrderCodes. buckets has a value below bucketCount for each row, and sortedRows the row of each
-// rank. The result is nil if checkpoint stops.
+// rank. The result retains sortedRows, and is nil if checkpoint stops.
 func (x *Index) OrderCodes(
 	buckets []byte,
 	bucketCount int,
@@ -107,7 +108,7 @@ func (x *Index) OrderCodes(
 			}
 		}
 	})
-	o.rankLists = paging.Allocate[uint32](len(sortedRows))
+	o.rankRows, o.rankLists = sortedRows, paging.Allocate[uint32](len(sortedRows))
 	copy(o.rankLists, sortedRows)
 	checkpoint.RunRanges(len(o.rankLists), func(start, end int, checkpoint *preempt.Checkpoint) {
 		for lists := range slices.Chunk(o.rankLists[start:end], rowsPerCheck) {

@@ -41,7 +41,7 @@ func (s *Searcher) probeLists() (isProbing bool) {
 		}
 		s.finishSlices(p)
 		s.statistics.ProbedLists += p.targetCount - p.probedCount
-		p.probedCount = p.targetCount
+		p.probedCount, s.levelFactor = p.targetCount, max(s.levelFactor, float32(p.lastCount)/p.expectedCount)
 		p.mergeEvidence(0)
 	}
 	return isProbing

@@ -28,10 +28,11 @@ func (p *plan) getSpeculativeCount() float32 {
 func (s *Searcher) planFirstRound(p *plan) {
 	probeFactor := s.query.Effort.getProbeFactor()
 	p.targetCount = p.limitCount(probeFactor * p.calibratedCount)
-	// Each round of scanListed reads all remaining candidates, so it starts with the whole count.
-	if s.query.ProbeCount <= 0 && !p.hasMethod(scanListed) {
+	// The rule is least reliable for a sparse plan, which therefore starts with the whole count.
+	if sparsity := computeSparsity(p.candidateShare); s.query.ProbeCount <= 0 && sparsity < 1 {
 		minCount := min(p.difficulty, 1) * p.codebook.getMinProbeCount()
-		p.setTargetCount(probeFactor * max(firstRoundShare*p.calibratedCount, minCount))
+		share := firstRoundShare + (1-firstRoundShare)*sparsity
+		p.setTargetCount(probeFactor * max(share*p.calibratedCount, minCount))
 	}
 	if s.query.ProbeCount <= 0 && p.isMostlyTesting() {
 		p.targetCount = min(p.targetCount, p.limitCount(p.getSpeculativeCount()))

@@ -79,7 +79,16 @@ func (s *listScorer) scoreGroups(groupCount int) {
 			s.groups = append(s.groups, group)
 		}
 	}
-	added := s.groups[firstIndex:]
+	s.appendScores(s.groups[firstIndex:])
+}
+
+// rescoreGroups replaces scores with the rows of groups, which ends the ranking of the lists.
+func (s *listScorer) rescoreGroups(groups []int) {
+	s.blocks, s.scores = s.blocks[:0], s.scores[:0]
+	s.appendScores(groups)
+}
+
+func (s *listScorer) appendScores(added []int) {
 	for index := range min(prefetchGroups, len(added)) {
 		s.prefetchGroup(added[index])
 	}

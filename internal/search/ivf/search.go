@@ -21,7 +21,8 @@ type Searcher struct {
 	// hasMaxMargin replaces the error margin of the effort with maxCodeDeviations.
 	hasMaxMargin bool
 	collector
-	statistics Statistics
+	statistics  Statistics
+	levelFactor float32
 	// earlierCodeCount is statistics.ScannedCodes at the start of runRounds.
 	earlierCodeCount int
 
@@ -70,11 +71,15 @@ func (s *Searcher) Release() {
 // GetStatistics describes the last search.
 func (s *Searcher) GetStatistics() Statistics { return s.statistics }
 
+// GetLevelFactor returns the number of lists that the last search has selected by their levels, as a multiple of those
+// that an unfiltered search needs.
+func (s *Searcher) GetLevelFactor() float32 { return s.levelFactor }
+
 // Search returns min(query.K, matching rows) hits with exact distances, sorted by distance and then
 // by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer.
 // The hits are valid until the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
-	s.statistics, s.results = Statistics{}, s.results[:0]
+	s.statistics, s.levelFactor, s.results = Statistics{}, 0, s.results[:0]
 	if query.K <= 0 {
 		return s.results
 	}
@@ -133,7 +138,7 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 // runRounds fills the collector. It gives up if the search needs maxCodeDeviations, which must also apply to the
 // lists that are already probed.
 func (s *Searcher) runRounds() (isComplete bool) {
-	s.listedRows, s.listedLists = s.listedRows[:0], s.listedLists[:0]
+	s.resetListings()
 	s.rejectedCount = 0
 	s.earlierCodeCount = s.statistics.ScannedCodes
 	query, pruneCount := &s.query, s.hitCount

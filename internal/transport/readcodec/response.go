@@ -39,6 +39,7 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = appendVarintField(buffer, 12, uint64(r.QueueWaitMs))
 	buffer = appendVarintField(buffer, 13, uint64(r.BacklogAgeMs))
 	buffer = appendBytesField(buffer, 14, column.Cast[byte](r.DistanceResiduals))
+	buffer = appendVarintField(buffer, 15, uint64(r.LevelFactorPercent))
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
@@ -118,6 +119,8 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			response.QueueWaitMs = uint32(r.value)
 		case r.tag == 13<<3|varintType:
 			response.BacklogAgeMs = uint32(r.value)
+		case r.tag == 15<<3|varintType:
+			response.LevelFactorPercent = uint32(r.value)
 		default:
 			r.mergeField(response)
 		}
