@@ -9,97 +9,145 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// The layout of simd.CodeSlice and of its codes.
+// The layout of simd.CodeSlice, of simd.groupQueue and of the codes.
 const (
-	sliceLastOffset, sliceBaseOffset, sliceMarginOffset = 8, 16, 20
-	sliceStartOffset, sliceEndOffset                    = 32, 36
-	sliceSize                                           = 48
-	columnBytes, groupRows, blockRows                   = 16, 4, 16
-	scaleBits                                           = 13
-	rowOffsetBits                                       = 16
+	sliceStartOffset, sliceEndOffset, sliceSize = 24, 28, 40
+	entrySize, tagSize                          = 16, 4
+	columnBytes, groupRows, blockGroups         = 16, 4, 4
+	scaleBits                                   = 13
+	rowOffsetBits, rowMaskShift                 = 16, 28
 )
 
-// blockCursor addresses one column of each of a block's four groups.
-type blockCursor struct {
-	groups [4]Mem
-	offset reg.Register
+// emitListGroups emits the expansion of slices into the entries and the tags of their groups. It writes 8 groups at a
+// time, so that a short slice has no branch that depends on its length.
+func emitListGroups() {
+	declareFunction("listGroupsAVX2", "func(slices *byte, sliceCount, groupBytes int, firstTag uint32, "+
+		"entries *byte, tags *uint32, minCount int) (listedCount, groupCount int)")
+	const stepGroups = 8
+	offsets := GLOBL("groupOffsets", RODATA|NOPTR)
+	for group := range stepGroups {
+		DATA(4*group, U32(groupRows*group|0xf<<rowMaskShift))
+	}
+	slice, entries, tags := loadPointer("slices"), loadPointer("entries"), loadPointer("tags")
+	firstTags, firstStep, step := avx2.broadcastMemory(getParameter("firstTag")), YMM(), YMM()
+	VPADDD(offsets, firstTags, firstTags)
+	sliceStep, tagStep := avx2.broadcastConstant(1<<rowOffsetBits), avx2.broadcastConstant(stepGroups*groupRows)
+	VMOVQ(loadInteger("groupBytes"), firstStep.AsX())
+	VPERM2I128(U8(0x00), firstStep, firstStep, step)
+	VPADDQ(step, step, step)
+	VPERM2I128(U8(0x08), firstStep, firstStep, firstStep)
+	listedCount, groupCount, ones := GP64(), GP64(), GP32()
+	XORQ(listedCount, listedCount)
+	XORQ(groupCount, groupCount)
+	MOVL(U32(0xffffffff), ones)
+
+	Label("slice")
+	start, end, endGroup, next := GP64(), GP64(), GP64(), GP64()
+	MOVL(slice.Offset(sliceStartOffset), start.As32())
+	MOVL(slice.Offset(sliceEndOffset), end.As32())
+	LEAQ(Mem{Base: end}.Offset(groupRows-1), endGroup)
+	MOVQ(start, next)
+	ANDQ(I8(-groupRows), next)
+	SUBQ(next, endGroup)
+	SHRQ(U8(2), endGroup)
+	ADDQ(groupCount, endGroup)
+	pair, groupTags, entry := YMM(), YMM(), GP64()
+	VBROADCASTI128(slice, pair)
+	VPADDQ(firstStep, pair, pair)
+	VMOVDQA(firstTags, groupTags)
+	MOVQ(groupCount, next)
+	Label("groups")
+	IMUL3Q(U8(entrySize), next, entry)
+	for index := range stepGroups / 2 {
+		VMOVDQU(pair, entries.Idx(entry, 1).Offset(2*entrySize*index))
+		VPADDQ(step, pair, pair)
+	}
+	VMOVDQU(groupTags, tags.Idx(next, tagSize))
+	VPADDD(tagStep, groupTags, groupTags)
+	ADDQ(U8(stepGroups), next)
+	CMPQ(next, endGroup)
+	JB(LabelRef("groups"))
+	Comment("Clear the bits of the rows before start, and from end on.")
+	ANDL(U8(groupRows-1), start.As32())
+	SHRXL(start.As32(), ones, start.As32())
+	ANDL(start.As32(), tags.Idx(groupCount, tagSize))
+	NEGL(end.As32())
+	ANDL(U8(groupRows-1), end.As32())
+	SHLXL(end.As32(), ones, end.As32())
+	ROLL(U8(rowMaskShift), end.As32())
+	ANDL(end.As32(), tags.Idx(endGroup, tagSize).Offset(-tagSize))
+	MOVQ(endGroup, groupCount)
+	VPADDD(sliceStep, firstTags, firstTags)
+	ADDQ(U8(sliceSize), slice.Base)
+	INCQ(listedCount)
+	CMPQ(groupCount, getParameter("minCount"))
+	JGE(LabelRef("done"))
+	CMPQ(listedCount, getParameter("sliceCount"))
+	JB(LabelRef("slice"))
+	Label("done")
+	Store(listedCount, ReturnIndex(0))
+	Store(groupCount, ReturnIndex(1))
+	emitReturn()
 }
 
-// newBlockCursor starts at the first column of the block at first. The first group stands in for those after
-// the slice.
-func newBlockCursor(slice Mem, first, groupBytes reg.Register) blockCursor {
-	cursor, previous := blockCursor{offset: GP64()}, first
-	cursor.groups[0] = Mem{Base: first}.Idx(cursor.offset, 1)
-	for index := 1; index < len(cursor.groups); index++ {
-		group := GP64()
-		LEAQ(Mem{Base: previous}.Idx(groupBytes, 1), group)
-		CMPQ(group, slice.Offset(sliceLastOffset))
-		CMOVQHI(first, group)
-		cursor.groups[index], previous = Mem{Base: group}.Idx(cursor.offset, 1), group
+// blockCursor addresses one column of each of a block's groups.
+type blockCursor [blockGroups]Mem
+
+// loadBlockCursor starts at the first column of the groups of entries.
+func loadBlockCursor(entries Mem) (cursor blockCursor) {
+	for index := range cursor {
+		cursor[index] = Mem{Base: GP64()}
+		MOVQ(entries.Offset(entrySize*index), cursor[index].Base)
 	}
-	XORQ(cursor.offset, cursor.offset)
 	return cursor
 }
 
-// getTable returns the tables of the cursor's column.
-func (c blockCursor) getTable(table Mem) Mem { return table.Idx(c.offset, 128/columnBytes) }
-
-// advanceColumn moves to the next column, and sets the zero flag if that holds the factors.
-func (c blockCursor) advanceColumn(factorsOffset Mem) {
-	ADDQ(U8(columnBytes), c.offset)
-	CMPQ(c.offset, factorsOffset)
+func (c blockCursor) advanceColumns(count int) {
+	for _, group := range c {
+		ADDQ(U8(count*columnBytes), group.Base)
+	}
 }
 
-// loadColumn returns vector number index of the current column.
-func (t target) loadColumn(cursor blockCursor, index int) reg.VecVirtual {
-	vector, groups := t.newVector(), cursor.groups[index*t.width/columnBytes:]
-	VMOVDQU(groups[0], vector.AsX())
-	VINSERTI128(U8(1), groups[1], vector.AsY(), vector.AsY())
+// broadcastLane repeats 16 bytes. Unlike a load into a part of a register, it ends the life of the whole register.
+func (t target) broadcastLane(address Mem) reg.VecVirtual {
+	vector := t.newVector()
 	if t == avx512 {
-		VINSERTI32X4(U8(2), groups[2], vector, vector)
-		VINSERTI32X4(U8(3), groups[3], vector, vector)
+		VBROADCASTI32X4(address, vector)
+	} else {
+		VBROADCASTI128(address, vector)
 	}
 	return vector
 }
 
-// prefetchCursor visits the same blocks as the scan, a fixed number ahead of it. It loads them into the
-// second-level cache, which can wait for more lines at once than the first.
-type prefetchCursor struct {
-	slice, line Mem
-	sliceEnd    Mem
-	groupBytes  reg.Register
+// loadColumn returns vector number index of the current column.
+func (t target) loadColumn(cursor blockCursor, index int) reg.VecVirtual {
+	groups := cursor[index*t.width/columnBytes:]
+	vector := t.broadcastLane(groups[0])
+	if t == avx2 {
+		VINSERTI128(U8(1), groups[1], vector, vector)
+		return vector
+	}
+	for lane := 1; lane < blockGroups; lane++ {
+		VINSERTI32X4(U8(lane), groups[lane], vector, vector)
+	}
+	return vector
 }
 
-// prefetchBlock touches the cache lines of the next block, if there is one. Only a slice's end is a branch
-// that depends on the data.
-func (c prefetchCursor) prefetchBlock(label string) {
-	CMPQ(c.slice.Base, c.sliceEnd)
-	JAE(LabelRef(label + "Done"))
-	last, end := GP64(), GP64()
-	MOVQ(c.slice.Offset(sliceLastOffset), last)
-	LEAQ(c.line.Idx(c.groupBytes, blockRows/groupRows), end)
-	CMPQ(end, last)
-	JA(LabelRef(label + "Last"))
-	Label(label)
-	PREFETCHT1(c.line)
-	ADDQ(U8(64), c.line.Base)
-	CMPQ(c.line.Base, end)
-	JB(LabelRef(label))
-	JMP(LabelRef(label + "Done"))
-	Label(label + "Last")
-	clamped := GP64()
-	MOVQ(c.line.Base, clamped)
-	CMPQ(clamped, last)
-	CMOVQHI(last, clamped)
-	PREFETCHT1(Mem{Base: clamped})
-	ADDQ(U8(64), c.line.Base)
-	CMPQ(c.line.Base, end)
-	JBE(LabelRef(label + "Last"))
-	ADDQ(U8(sliceSize), c.slice.Base)
-	CMPQ(c.slice.Base, c.sliceEnd)
-	JAE(LabelRef(label + "Done"))
-	MOVQ(c.slice, c.line.Base)
-	Label(label + "Done")
+// prefetchBlock loads the groups of a block into the second-level cache, which can wait for more lines at once than the
+// first.
+func prefetchBlock(entries Mem, factorsOffset reg.Register) {
+	cursor, offset := loadBlockCursor(entries), GP64()
+	XORQ(offset, offset)
+	Label("line")
+	for _, group := range cursor {
+		PREFETCHT1(group.Idx(offset, 1))
+	}
+	ADDQ(U8(64), offset)
+	CMPQ(offset, factorsOffset)
+	JB(LabelRef("line"))
+	for _, group := range cursor {
+		PREFETCHT1(group.Idx(factorsOffset, 1))
+	}
 }
 
 func (t target) broadcastMemory(address Mem) reg.VecVirtual {
@@ -119,132 +167,127 @@ func (t target) hoistBroadcast(address Mem) func() reg.VecVirtual {
 
 // sumWordsEmitter adds the table entries of one block, advances the cursor to the block's factors, and returns
 // the int32 sums of its 16 rows.
-type sumWordsEmitter func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual
+type sumWordsEmitter func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual
 
-// emitScanCodes emits the loops over slices and their blocks.
+// emitScanCodes emits the loop over the blocks [first, end) of a simd.groupQueue. Each iteration prefetches the block
+// that is lookahead later, if that is below count. A negative block is not scanned.
 func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
-	declareFunction("scanCodes"+t.suffix, "func(slices, table *byte, sliceCount, lookahead, wordCount int, "+
-		"multiplier, total, cutoff float32, firstTag uint32, output *float32, rows *uint32) int")
+	declareFunction("scanCodes"+t.suffix, "func(entries *byte, tags *uint32, first, end, lookahead, count int, "+
+		"table *byte, wordCount int, multiplier, total, cutoff float32, output *float32, rows *uint32) int")
 	constants := GLOBL("scanConstants"+t.suffix, RODATA|NOPTR)
-	for lane := range blockRows {
-		DATA(4*lane, U32(lane))
+	for lane := range blockGroups * groupRows {
+		DATA(4*lane, U32(lane%groupRows))
 	}
-	for index, value := range []U32{0xff7fffff, 0x7f7fffff, U32(t.width / 4)} {
-		DATA(4*(blockRows+index), value)
+	for lane := range blockGroups * groupRows {
+		DATA(64+4*lane, U32(lane/groupRows))
 	}
-	lowest := constants.Offset(4 * blockRows)
-	highest, laneCount := t.hoistBroadcast(lowest.Offset(4)), t.hoistBroadcast(lowest.Offset(8))
+	for index, value := range []U32{0xff7fffff, 0x7f7fffff, 1<<rowMaskShift - 1} {
+		DATA(128+4*index, value)
+	}
+	laneRows, laneGroups, lowest := constants, constants.Offset(64), constants.Offset(128)
 	multiplier, cutoff := t.hoistBroadcast(getParameter("multiplier")), t.hoistBroadcast(getParameter("cutoff"))
 	total := t.hoistBroadcast(getParameter("total"))
 	prepare()
 
-	sliceEnd, factorsOffset, rowsOffset := AllocLocal(8), AllocLocal(8), AllocLocal(8)
-	sliceTag, distance := getParameter("firstTag"), loadPointer("rows").Base
-	SUBQ(loadPointer("output").Base, distance)
-	MOVQ(distance, rowsOffset)
-	slice, groupBytes, end := loadPointer("slices"), loadInteger("wordCount"), loadInteger("sliceCount")
-	IMUL3Q(U8(columnBytes), groupBytes, groupBytes)
-	MOVQ(groupBytes, factorsOffset)
-	ADDQ(U8(columnBytes), groupBytes)
-	IMUL3Q(U8(sliceSize), end, end)
-	ADDQ(slice.Base, end)
-	MOVQ(end, sliceEnd)
-	upcoming := prefetchCursor{loadPointer("slices"), Mem{Base: GP64()}, sliceEnd, groupBytes}
-	MOVQ(slice, upcoming.line.Base)
-	lookahead := loadInteger("lookahead")
-	Label("lookahead")
-	upcoming.prefetchBlock("firstLine")
-	DECQ(lookahead)
-	JNZ(LabelRef("lookahead"))
-
-	output, block, offsets, rowCount := loadPointer("output"), GP64(), t.newVector(), t.newVector()
-	Label("slice")
-	MOVQ(slice, block)
-	Comment("A lane's offset is negative before the slice's first row.")
-	skipped := t.broadcastMemory(slice.Offset(sliceStartOffset))
-	VPBROADCASTD(slice.Offset(sliceEndOffset), rowCount)
-	VPSUBD(skipped, rowCount, rowCount)
-	VPSLLD(U8(30), skipped, skipped)
-	VPSRLD(U8(30), skipped, skipped)
-	VMOVUPS(constants, offsets)
-	VPSUBD(skipped, offsets, offsets)
-	base, margin := t.hoistBroadcast(slice.Offset(sliceBaseOffset)), t.hoistBroadcast(slice.Offset(sliceMarginOffset))
+	const blockBytes = blockGroups * entrySize
+	entries, outputCount := loadPointer("entries"), GP64()
+	XORQ(outputCount, outputCount)
+	for _, name := range []string{"end", "lookahead", "count"} {
+		SHLQ(U8(6), getParameter(name))
+	}
+	block, factorsOffset := loadInteger("first"), loadInteger("wordCount")
+	IMUL3Q(U8(blockBytes), block, block)
+	IMUL3Q(U8(columnBytes), factorsOffset, factorsOffset)
 	Label("block")
-	upcoming.prefetchBlock("line")
-	cursor := newBlockCursor(slice, block, groupBytes)
-	sums := sumWords(cursor, loadPointer("table"), factorsOffset)
-	for index, sum := range sums {
+	upcoming := loadInteger("lookahead")
+	ADDQ(block, upcoming)
+	CMPQ(upcoming, getParameter("count"))
+	JGE(LabelRef("scan"))
+	prefetchBlock(entries.Idx(upcoming, 1), factorsOffset)
+	Label("scan")
+	TESTQ(block, block)
+	JS(LabelRef("nextBlock"))
+	cursor := loadBlockCursor(entries.Idx(block, 1))
+	for index, sum := range sumWords(cursor, loadPointer("table"), loadInteger("wordCount")) {
 		bound, factors, next := t.newVector(), t.loadColumn(cursor, index), fmt.Sprint("next", index)
+		terms, margin := t.newVector(), t.newVector()
+		VMOVUPS(entries.Idx(block, 1).Offset(index*t.width), terms)
+		VPSHUFD(U8(0xff), terms, margin)
+		VPSHUFD(U8(0xaa), terms, bound)
 		VCVTDQ2PS(sum, sum)
-		VSUBPS(margin(), total(), bound)
-		VFMADD132PS(multiplier(), bound, sum)
-		VADDPS(factors, base(), bound)
+		VSUBPS(margin, total(), margin)
+		VFMADD132PS(multiplier(), margin, sum)
+		VADDPS(factors, bound, bound)
 		VPSLLD(U8(32-scaleBits), factors, factors)
 		VPSRLD(U8(1), factors, factors)
 		VFMADD231PS(factors, sum, bound)
-		VMINPS(bound, highest(), bound)
-		selected, compress := t.selectRows(offsets, rowCount, bound, cutoff())
-		TESTL(selected.As32(), selected.As32())
-		JZ(LabelRef(next))
+		selectRows := t.compareBounds(bound, cutoff(), LabelRef(next))
+
+		isValid, tag := t.newVector(), GP64()
+		MOVQ(block, tag)
+		SHRQ(U8(2), tag)
+		ADDQ(getParameter("tags"), tag)
+		rows := t.broadcastLane(Mem{Base: tag})
+		VMOVUPS(laneGroups.Offset(index*t.width), isValid)
+		VPERMPS(rows, isValid, rows)
+		VPSLLVD(laneRows, rows, isValid)
+		VPADDD(laneRows, rows, rows)
+		VANDPS(t.broadcastMemory(lowest.Offset(8)), rows, rows)
 		Comment("NaN becomes the lowest value.")
 		VMAXPS(t.broadcastMemory(lowest), bound, bound)
-		rows := t.broadcastMemory(sliceTag)
-		VPADDD(offsets, rows, rows)
-		compress(bound, rows)
-		VMOVUPS(bound, output)
-		offset := GP64()
-		MOVQ(rowsOffset, offset)
-		VMOVUPS(rows, output.Idx(offset, 1))
+		VMINPS(t.broadcastMemory(lowest.Offset(4)), bound, bound)
+		selected := selectRows(isValid, bound, rows)
+		VMOVUPS(bound, loadPointer("output").Idx(outputCount, 4))
+		VMOVUPS(rows, loadPointer("rows").Idx(outputCount, 4))
 		POPCNTL(selected.As32(), selected.As32())
-		LEAQ(output.Idx(selected, 4), output.Base)
+		ADDQ(selected, outputCount)
 		Label(next)
-		VPADDD(laneCount(), offsets, offsets)
 	}
-	LEAQ(Mem{Base: block}.Idx(groupBytes, blockRows/groupRows), block)
-	CMPQ(block, slice.Offset(sliceLastOffset))
-	JB(LabelRef("block"))
-	ADDL(U32(1<<rowOffsetBits), sliceTag)
-	ADDQ(U8(sliceSize), slice.Base)
-	CMPQ(slice.Base, sliceEnd)
-	JB(LabelRef("slice"))
-
-	SUBQ(loadPointer("output").Base, output.Base)
-	SHRQ(U8(2), output.Base)
-	Store(output.Base, ReturnIndex(0))
+	Label("nextBlock")
+	ADDQ(U8(blockBytes), block)
+	CMPQ(block, getParameter("end"))
+	JL(LabelRef("block"))
+	Store(outputCount, ReturnIndex(0))
 	emitReturn()
 }
 
-// selectRows returns the bit mask of the lanes whose offset is in [0, rowCount), and whose bound is not greater
-// than cutoff. compress moves those lanes to the front.
-func (t target) selectRows(offsets, rowCount, bounds, cutoff reg.VecVirtual) (
-	selected reg.GPVirtual, compress func(...reg.VecVirtual),
-) {
-	const lessThan = U8(1)
-	selected = GP64()
+// rowSelector returns the bit mask of the lanes that have passed and whose isValid is negative. It moves those lanes of
+// vectors to the front.
+type rowSelector func(isValid reg.VecVirtual, vectors ...reg.VecVirtual) reg.GPVirtual
+
+// compareBounds jumps to skip if every bound is greater than cutoff.
+func (t target) compareBounds(bounds, cutoff reg.VecVirtual, skip LabelRef) rowSelector {
+	selected := GP64()
 	if t == avx512 {
-		mask := K()
-		VPCMPUD(lessThan, rowCount, offsets, mask)
-		VCMPPS(notGreater, cutoff, bounds, mask, mask)
-		KMOVW(mask, selected.As32())
-		return selected, func(vectors ...reg.VecVirtual) {
+		passed := K()
+		VCMPPS(notGreater, cutoff, bounds, passed)
+		KORTESTW(passed, passed)
+		JZ(skip)
+		return func(isValid reg.VecVirtual, vectors ...reg.VecVirtual) reg.GPVirtual {
+			valid := K()
+			VPMOVD2M(isValid, valid)
+			KANDW(valid, passed, passed)
+			KMOVW(passed, selected.As32())
 			for _, vector := range vectors {
-				VCOMPRESSPS(vector, mask, vector)
+				VCOMPRESSPS(vector, passed, vector)
 			}
+			return selected
 		}
 	}
-	passed, inRange := YMM(), YMM()
+	passed := YMM()
 	VCMPPS(notGreater, cutoff, bounds, passed)
-	VPCMPGTD(offsets, rowCount, inRange)
-	VPANDN(inRange, offsets, inRange)
-	VPAND(inRange, passed, passed)
-	VMOVMSKPS(passed, selected.As32())
-	return selected, func(vectors ...reg.VecVirtual) {
+	VTESTPS(passed, passed)
+	JZ(skip)
+	return func(isValid reg.VecVirtual, vectors ...reg.VecVirtual) reg.GPVirtual {
 		orders, order := GP64(), YMM()
+		VPAND(isValid, passed, passed)
+		VMOVMSKPS(passed, selected.As32())
 		LEAQ(declareLaneOrders(), orders)
 		VPMOVZXBD(Mem{Base: orders}.Idx(selected, 8), order)
 		for _, vector := range vectors {
 			VPERMPS(vector, order, vector)
 		}
+		return selected
 	}
 }
 
@@ -268,84 +311,112 @@ var declareLaneOrders = sync.OnceValue(func() Mem {
 func emitScanCodesAVX512() {
 	var nibbleMask, positions, ones reg.VecVirtual
 	avx512.emitScanCodes(func() {
-		nibbleMask, positions, ones = avx512.broadcastConstant(
-			0x0f0f0f0f,
-		), avx512.broadcastConstant(
-			0x30201000,
-		), avx512.broadcastConstant(
-			0x01010101,
-		)
-	}, func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual {
-		const andThenOr = U8(0xea)
-		sum, high := avx512.newZero(), ZMM()
+		nibbleMask, positions = avx512.broadcastConstant(0x0f0f0f0f), avx512.broadcastConstant(0x30201000)
+		ones = avx512.broadcastConstant(0x01010101)
+	}, func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual {
+		sum := avx512.newZero()
+		addColumn := func(low reg.VecVirtual, word int) {
+			const andThenOr = U8(0xea)
+			high := ZMM()
+			VPSRLD(U8(4), low, high)
+			VPTERNLOGD(andThenOr, positions, nibbleMask, low)
+			VPTERNLOGD(andThenOr, positions, nibbleMask, high)
+			VPERMB(table.Offset(128*word), low, low)
+			VPERMB(table.Offset(128*word+64), high, high)
+			VPADDB(low, high, low)
+			VPDPBUSD(ones, low, sum)
+		}
+		Comment("Two columns of two groups take one insertion.")
+		addWords := func(count int) {
+			for word := 0; word < count; word += 2 {
+				halves := []reg.VecVirtual{ZMM(), ZMM()}
+				for index, half := range halves {
+					VBROADCASTI64X4(cursor[2*index].Offset(word*columnBytes), half)
+					VINSERTI64X4(U8(1), cursor[2*index+1].Offset(word*columnBytes), half, half)
+				}
+				for index, lanes := range []U8{0x88, 0xdd} {
+					column := ZMM()
+					VSHUFI32X4(lanes, halves[1], halves[0], column)
+					addColumn(column, word+index)
+				}
+			}
+		}
+		const stepWords = 4
+		SUBQ(U8(stepWords), wordCount)
+		JL(LabelRef("rest"))
+		Label("words")
+		addWords(stepWords)
+		cursor.advanceColumns(stepWords)
+		ADDQ(U32(128*stepWords), table.Base)
+		SUBQ(U8(stepWords), wordCount)
+		JGE(LabelRef("words"))
+		Label("rest")
+		ADDQ(U8(stepWords), wordCount)
+		JZ(LabelRef("factors"))
 		Label("word")
-		low := avx512.loadColumn(cursor, 0)
-		VPSRLD(U8(4), low, high)
-		VPTERNLOGD(andThenOr, positions, nibbleMask, low)
-		VPTERNLOGD(andThenOr, positions, nibbleMask, high)
-		VPERMB(cursor.getTable(table), low, low)
-		VPERMB(cursor.getTable(table).Offset(64), high, high)
-		VPADDB(low, high, low)
-		VPDPBUSD(ones, low, sum)
-		cursor.advanceColumn(factorsOffset)
+		addColumn(avx512.loadColumn(cursor, 0), 0)
+		cursor.advanceColumns(1)
+		ADDQ(U32(128), table.Base)
+		DECQ(wordCount)
 		JNZ(LabelRef("word"))
+		Label("factors")
 		return []reg.VecVirtual{sum}
 	})
 }
 
-// emitScanCodesAVX2 transposes the words, so that each 128-bit lane holds one byte position of all
-// 16 rows and VPSHUFB can use that position's table.
+// emitScanCodesAVX2 transposes two words at a time, so that each 128-bit lane holds one byte position of all 16 rows
+// and VPSHUFB can use that position's table. After an odd word it reads the factors, whose tables are zero.
 func emitScanCodesAVX2() {
 	transpose := GLOBL("transposeIndexes", RODATA|NOPTR)
-	for index, value := range []U64{0x0d0905010c080400, 0x0f0b07030e0a0602, 0x0703050106020400} {
+	for index, value := range []U64{0x0d0905010c080400, 0x0f0b07030e0a0602} {
 		DATA(index*8, value)
 	}
-	var byteOrder, wordOrder, nibbleMask, ones reg.VecVirtual
+	var byteOrder, nibbleMask, ones reg.VecVirtual
 	avx2.emitScanCodes(func() {
-		byteOrder, wordOrder = YMM(), YMM()
+		byteOrder = YMM()
 		VBROADCASTI128(transpose, byteOrder)
-		VPMOVZXBD(transpose.Offset(16), wordOrder)
 		nibbleMask, ones = avx2.broadcastConstant(0x0f0f0f0f), avx2.broadcastConstant(0x01010101)
-	}, func(cursor blockCursor, table, factorsOffset Mem) []reg.VecVirtual {
+	}, func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual {
 		sums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
 		Label("group")
 		partialSums := []reg.VecVirtual{avx2.newZero(), avx2.newZero()}
-		Label("word")
-		halves, entries := []reg.VecVirtual{
-			avx2.loadColumn(cursor, 0),
-			avx2.loadColumn(cursor, 1),
-		}, []reg.VecVirtual{
-			YMM(),
-			YMM(),
+		Label("words")
+		var groups [blockGroups]reg.VecVirtual
+		for index := range groups {
+			groups[index] = YMM()
+			VMOVDQU(cursor[index], groups[index])
+			VPSHUFB(byteOrder, groups[index], groups[index])
 		}
-		for _, half := range halves {
-			VPSHUFB(byteOrder, half, half)
-			VPERMD(half, wordOrder, half)
-		}
-		Comment("The lanes become bytes 0 and 1 of the word, and bytes 2 and 3.")
-		VPUNPCKLQDQ(halves[1], halves[0], entries[0])
-		VPUNPCKHQDQ(halves[1], halves[0], entries[1])
-		for index, low := range entries {
-			high, lookup := YMM(), YMM()
-			VPSRLW(U8(4), low, high)
-			for nibble, indexes := range []reg.VecVirtual{low, high} {
-				VPAND(nibbleMask, indexes, indexes)
-				VMOVDQU(cursor.getTable(table).Offset(nibble*64+index*32), lookup)
-				VPSHUFB(indexes, lookup, indexes)
+		for half, unpack := range []func(...Op){VPUNPCKLDQ, VPUNPCKHDQ} {
+			left, right, entries := YMM(), YMM(), []reg.VecVirtual{YMM(), YMM()}
+			unpack(groups[1], groups[0], left)
+			unpack(groups[3], groups[2], right)
+			VPUNPCKLQDQ(right, left, entries[0])
+			VPUNPCKHQDQ(right, left, entries[1])
+			for index, low := range entries {
+				high, lookup := YMM(), YMM()
+				VPSRLW(U8(4), low, high)
+				for nibble, indexes := range []reg.VecVirtual{low, high} {
+					VPAND(nibbleMask, indexes, indexes)
+					VMOVDQU(table.Offset(64*(2*half+index)+32*nibble), lookup)
+					VPSHUFB(indexes, lookup, indexes)
+				}
+				VPADDB(high, low, low)
 			}
-			VPADDB(high, low, low)
+			for index, unpack := range []func(...Op){VPUNPCKLBW, VPUNPCKHBW} {
+				pairs := YMM()
+				unpack(entries[1], entries[0], pairs)
+				VPMADDUBSW(ones, pairs, pairs)
+				VPADDW(pairs, partialSums[index], partialSums[index])
+			}
 		}
-		VPUNPCKLBW(entries[1], entries[0], halves[0])
-		VPUNPCKHBW(entries[1], entries[0], halves[1])
-		for index, half := range halves {
-			VPMADDUBSW(ones, half, half)
-			VPADDW(half, partialSums[index], partialSums[index])
-		}
-		cursor.advanceColumn(factorsOffset)
-		JZ(LabelRef("widen"))
+		cursor.advanceColumns(2)
+		ADDQ(U32(256), table.Base)
+		SUBQ(U8(2), wordCount)
+		JLE(LabelRef("widen"))
 		Comment("The 16-bit sums hold at most 64 words.")
-		TESTQ(U32(63*columnBytes), cursor.offset)
-		JNZ(LabelRef("word"))
+		TESTQ(U32(62), wordCount)
+		JNZ(LabelRef("words"))
 		Label("widen")
 		for index, partialSum := range partialSums {
 			upper := YMM()
@@ -354,8 +425,13 @@ func emitScanCodesAVX2() {
 			VPMOVZXWD(upper.AsX(), upper)
 			VPADDD(upper, sums[index], sums[index])
 		}
-		CMPQ(cursor.offset, factorsOffset)
-		JNZ(LabelRef("group"))
+		TESTQ(wordCount, wordCount)
+		JG(LabelRef("group"))
+		JZ(LabelRef("factors"))
+		for _, group := range cursor {
+			SUBQ(U8(columnBytes), group.Base)
+		}
+		Label("factors")
 		return sums
 	})
 }

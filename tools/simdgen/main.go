@@ -30,6 +30,7 @@ func main() {
 		t.emitScoreNibbles()
 		t.emitMaskAtMost()
 	}
+	emitListGroups()
 	emitScanCodesAVX2()
 	emitScanCodesAVX512()
 	emitHadamard()

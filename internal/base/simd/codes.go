@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -12,14 +13,10 @@ import (
 const (
 	// GroupRows is the number of rows in a group.
 	GroupRows = 4
-	// blockRows is the number of consecutive rows that a kernel scans at once.
-	blockRows = 16
-	// rowOffsetBits hold a row's offset in its slice, and the other bits of a word the index of the slice.
+	// rowOffsetBits hold a row's offset from the first group of its slice, and the next bits the index of the slice.
 	rowOffsetBits = 16
 	// MaxSliceRows bounds the rows of a CodeSlice, and MaxSliceCount the slices of a Scan.
 	MaxSliceRows, MaxSliceCount = 4096, 4096
-	// prefetchBytes is how far the prefetch of Scan runs ahead.
-	prefetchBytes = 8192
 	// A factor word, read as a float32, is the bias. Its low scaleBits are the exponent and the highest
 	// mantissa bits of the scale.
 	scaleBits  = 13
@@ -85,8 +82,8 @@ type ListTerms struct {
 
 // CodeSlice is consecutive rows for Scan. The kernels depend on the offsets of its fields.
 type CodeSlice struct {
-	// first and last are the first and the last byte of the rows' groups.
-	first, last *byte
+	// first is the first byte of the rows' groups.
+	first *byte
 	ListTerms
 	start, end uint32
 	// Source identifies the codes to the caller of Scan.
@@ -96,8 +93,8 @@ type CodeSlice struct {
 // SetRows selects the positions [start, end) of codes, 1 to MaxSliceRows. rowSize is the bytes per row of the
 // table that scans the slice.
 func (s *CodeSlice) SetRows(codes []byte, rowSize int, start, end uint32) {
-	s.first, s.last = &codes[int(start&^(GroupRows-1))*rowSize], &codes[(int((end-1)|(GroupRows-1))+1)*rowSize-1]
-	s.start, s.end = start, end
+	_ = codes[(int((end-1)|(GroupRows-1))+1)*rowSize-1]
+	s.first, s.start, s.end = &codes[int(start&^(GroupRows-1))*rowSize], start, end
 }
 
 // GetRange returns the positions that SetRows has selected.
@@ -105,16 +102,18 @@ func (s *CodeSlice) GetRange() (start, end uint32) { return s.start, s.end }
 
 // GetCode returns the row at one of the slice's positions.
 func (s *CodeSlice) GetCode(rowSize int, position uint32) RowCode {
-	codes := unsafe.Slice(s.first, uintptr(unsafe.Pointer(s.last))-uintptr(unsafe.Pointer(s.first))+1)
-	return GetRowCode(codes, rowSize, position-s.start&^(GroupRows-1))
+	first := s.start &^ (GroupRows - 1)
+	return GetRowCode(unsafe.Slice(s.first, int((s.end-1)|(GroupRows-1)+1-first)*rowSize), rowSize, position-first)
 }
 
 // ScanOutput holds the rows that have passed calls of Scan. The zero value is empty.
 type ScanOutput struct {
 	Bounds []float32
-	// rows has the capacity of Bounds. An entry is the index of the slice << rowOffsetBits | the offset of the row in it.
+	// rows has the capacity of Bounds. See rowOffsetBits for its entries.
 	rows  []uint32
 	masks []uint64
+	// queue is the scratch memory of the kernels.
+	queue *groupQueue
 }
 
 // reserveRows leaves padding, which lets a kernel store whole vectors, and MaskAtMost read whole masks.
@@ -129,7 +128,7 @@ func (o *ScanOutput) reserveRows(count int) {
 // LocateRow returns the index of the slice and the position of the row of Bounds[index]. slices is the argument of Scan.
 func (o *ScanOutput) LocateRow(slices []CodeSlice, index int) (slice, position uint32) {
 	row := o.rows[index]
-	return row >> rowOffsetBits, slices[row>>rowOffsetBits].start + row%(1<<rowOffsetBits)
+	return row >> rowOffsetBits, slices[row>>rowOffsetBits].start&^(GroupRows-1) + row%(1<<rowOffsetBits)
 }
 
 // MaskAtMost returns a bit for each row whose bound is at most cutoff, and their count. The output is not empty. The
@@ -162,52 +161,68 @@ func (o *ScanOutput) RetainAtMost(cutoff float32) {
 
 // CodeTable is a quantized query, as one 16-entry lookup table for each 4 dimensions.
 type CodeTable struct {
-	// entries holds 128 bytes per code word: the tables of the 4 low nibbles, then those of the 4
-	// high nibbles. An entry is at most 127, so that two can be added in a byte.
-	entries []byte
+	// entries holds 128 bytes per code word, in the order of locateTable. An entry is at most 127, so that two can be
+	// added in a byte.
+	entries   []byte
+	level     level
+	wordCount int
 	// For a code with signs s, <s, query> is about 2 * step * (sum of entries) - total.
 	step, total float32
 }
 
 // Build quantizes query, whose length is a positive multiple of 32.
-func (t *CodeTable) Build(query []float32) {
-	if cap(t.entries) < 4*len(query) {
-		t.entries = make([]byte, 4*len(query))
+func (t *CodeTable) Build(query []float32) { t.buildAtLevel(activeLevel, query) }
+
+// locateTable returns the offset of the table of one nibble of a code, in the order in which the kernel of l loads them.
+func (l level) locateTable(nibble uint) uint {
+	if l == levelAVX2 {
+		return nibble/16*256 + nibble%8*32 + nibble/8%2*16
 	}
-	t.entries = t.entries[:4*len(query)]
+	return nibble/8*128 + nibble%2*64 + nibble%8/2*16
+}
+
+func (t *CodeTable) buildAtLevel(l level, query []float32) {
+	t.level, t.wordCount = l, len(query)/32
+	// The AVX2 kernel reads the tables of an even number of words.
+	size := 128 * (t.wordCount + t.wordCount%2)
+	t.entries = slices.Grow(t.entries[:0], size)[:size]
+	if t.wordCount%2 != 0 {
+		clear(t.entries[size-256:])
+	}
 	var maximum float32
 	for start := 0; start < len(query); start += 4 {
-		group := query[start : start+4]
+		group := (*[4]float32)(query[start:])
 		if sum := Abs(group[0]) + Abs(group[1]) + Abs(group[2]) + Abs(group[3]); sum > maximum {
 			maximum = sum
 		}
 	}
 	// Rounding adds at most 2 to a group's sum.
 	t.step = max(maximum/125, 1e-37)
-	inverse, total := 1/t.step, uint64(0)
-	const ones = 0x0101010101010101
-	for group := range len(query) / 4 {
-		// Byte i of a selector is 1 if entry i includes the dimension: its bit agrees with the sign.
-		var low, high uint64
-		for bit, value := range query[4*group : 4*group+4] {
-			magnitude := uint64(int32(Abs(value)*inverse+0.5)) & 127
-			inversion := uint64(math.Float32bits(value)>>31) * ones
-			low += magnitude * (entrySelectors[bit][0] ^ inversion)
-			high += magnitude * (entrySelectors[bit][1] ^ inversion)
-			total += magnitude
-		}
-		table := t.entries[group/8*128+group%2*64+group%8/2*16:]
-		binary.LittleEndian.PutUint64(table, low)
-		binary.LittleEndian.PutUint64(table[8:], high)
+	inverse, total := 1/t.step, int64(0)
+	for nibble := range uint(len(query) / 4) {
+		group := (*[4]float32)(query[4*nibble:])
+		first, firstMagnitude := quantizeElement(group[0], inverse)
+		second, secondMagnitude := quantizeElement(group[1], inverse)
+		third, thirdMagnitude := quantizeElement(group[2], inverse)
+		fourth, fourthMagnitude := quantizeElement(group[3], inverse)
+		// Entry 0 sums the negative elements' magnitudes, and each bit of an index adds its element. A byte of a
+		// multiplier is 1 if its index has the bit.
+		const ones = 0x0101010101010101
+		magnitude := firstMagnitude + secondMagnitude + thirdMagnitude + fourthMagnitude
+		low := (magnitude-first-second-third-fourth)>>1*ones +
+			first*0x0100010001000100 + second*0x0101000001010000 + third*0x0101010100000000
+		table := (*[16]byte)(t.entries[l.locateTable(nibble):])
+		binary.LittleEndian.PutUint64(table[:], uint64(low))
+		binary.LittleEndian.PutUint64(table[8:], uint64(low+fourth*ones))
+		total += magnitude
 	}
 	t.total = float32(total) * t.step
 }
 
-var entrySelectors = [4][2]uint64{
-	{0x0100010001000100, 0x0100010001000100},
-	{0x0101000001010000, 0x0101000001010000},
-	{0x0101010100000000, 0x0101010100000000},
-	{0, 0x0101010101010101},
+func quantizeElement(value, inverseStep float32) (steps, magnitude int64) {
+	magnitude = int64(int32(Abs(value)*inverseStep+0.5)) & 127
+	sign := int64(int32(math.Float32bits(value)) >> 31)
+	return magnitude ^ sign - sign, magnitude
 }
 
 // Abs returns the absolute value without a branch.
@@ -215,60 +230,40 @@ func Abs(value float32) float32 { return math.Float32frombits(math.Float32bits(v
 
 // GetErrorVariance returns the variance that quantization adds to <s, query>.
 func (t *CodeTable) GetErrorVariance() float32 {
-	return t.step * t.step * float32(len(t.entries)/4) / 12
+	return t.step * t.step * float32(32*t.wordCount) / 12
 }
 
 // Scan computes Base + bias - scale * (<s, query> + Margin) for each row of slices[first:], and appends the rows whose
 // bound is at most cutoff to output, in order. A bound is clamped to the finite range, and NaN becomes its lower end.
 // first is an index of slices, which has at most MaxSliceCount elements.
 func (t *CodeTable) Scan(slices []CodeSlice, first int, cutoff float32, output *ScanOutput) {
-	t.scanAtLevel(activeLevel, slices, first, cutoff, output)
+	t.level.scanCodes(t, slices[first:], uint32(first)<<rowOffsetBits, cutoff, output)
 }
 
-func (t *CodeTable) scanAtLevel(l level, slices []CodeSlice, first int, cutoff float32, output *ScanOutput) {
-	slices = slices[first:]
-	rowCount, start := 0, len(output.Bounds)
+func scanCodesPortable(table *CodeTable, slices []CodeSlice, firstTag uint32, cutoff float32, output *ScanOutput) {
+	const stride = 4 * GroupRows
 	for index := range slices {
-		rowCount += int(slices[index].end - slices[index].start)
-	}
-	output.reserveRows(rowCount)
-	bounds, rows := output.Bounds[start:start+rowCount], output.rows[start:]
-	output.Bounds = output.Bounds[:start+l.scanCodes(t, slices, uint32(first)<<rowOffsetBits, cutoff, bounds, rows)]
-}
-
-func scanCodesPortable(
-	table *CodeTable, slices []CodeSlice, firstTag uint32, cutoff float32, bounds []float32, rows []uint32,
-) (count int) {
-	wordCount := len(table.entries) / 128
-	for index, slice := range slices {
-		for row := range slice.end - slice.start {
-			const stride = 4 * GroupRows
-			offset, sum := 4*GetRowOffset(slice.start%GroupRows+row, wordCount+1), int32(0)
-			data := unsafe.Slice(slice.first, offset+wordCount*stride+4)[offset:]
-			for word := range wordCount {
+		slice := &slices[index]
+		output.reserveRows(int(slice.end - slice.start))
+		for position := slice.start; position < slice.end; position++ {
+			data, sum := slice.GetCode(4*(table.wordCount+1), position), int32(0)
+			for word := range table.wordCount {
 				entries, code := (*[128]byte)(table.entries[word*128:]), binary.LittleEndian.Uint32(data[word*stride:])
-				sum += int32(
-					entries[code&15]+entries[64+code>>4&15],
-				) + int32(
-					entries[16+code>>8&15]+entries[80+code>>12&15],
-				) +
-					int32(
-						entries[32+code>>16&15]+entries[96+code>>20&15],
-					) + int32(
-					entries[48+code>>24&15]+entries[112+code>>28],
-				)
+				sum += int32(entries[code&15] + entries[64+code>>4&15])
+				sum += int32(entries[16+code>>8&15] + entries[80+code>>12&15])
+				sum += int32(entries[32+code>>16&15] + entries[96+code>>20&15])
+				sum += int32(entries[48+code>>24&15] + entries[112+code>>28])
 			}
-			factors := binary.LittleEndian.Uint32(data[wordCount*stride:])
+			factors := binary.LittleEndian.Uint32(data[table.wordCount*stride:])
 			bias, scale := math.Float32frombits(factors), unpackScale(factors)
 			bound := slice.Base + bias + scale*(-2*table.step*float32(sum)+(table.total-slice.Margin))
 			if !(bound > -math.MaxFloat32) {
 				bound = -math.MaxFloat32
 			}
 			if bound = min(bound, math.MaxFloat32); !(bound > cutoff) {
-				bounds[count], rows[count] = bound, firstTag+uint32(index)<<rowOffsetBits+row
-				count++
+				output.rows[len(output.Bounds)] = firstTag + uint32(index)<<rowOffsetBits + position - slice.start&^(GroupRows-1)
+				output.Bounds = append(output.Bounds, bound)
 			}
 		}
 	}
-	return count
 }

@@ -168,21 +168,6 @@ func (l level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[
 	}
 }
 
-func (l level) scanCodes(
-	table *CodeTable, slices []CodeSlice, firstTag uint32, cutoff float32, bounds []float32, rows []uint32,
-) int {
-	if l == levelPortable {
-		return scanCodesPortable(table, slices, firstTag, cutoff, bounds, rows)
-	}
-	kernel, wordCount := scanCodesAVX2, len(table.entries)/128
-	if l == levelAVX512 {
-		kernel = scanCodesAVX512
-	}
-	lookahead := prefetchBytes/(4*blockRows*(wordCount+1)) + 1
-	return kernel((*byte)(unsafe.Pointer(&slices[0])), &table.entries[0], len(slices), lookahead, wordCount,
-		-2*table.step, table.total, cutoff, firstTag, &bounds[0], &rows[0])
-}
-
 func (l level) rankKeys(keys, ranks *[MaxRankedKeys]int32, count int) {
 	if l == levelPortable || count == 0 {
 		rankKeysPortable(keys[:count], ranks)

@@ -2,6 +2,9 @@
 
 package simd
 
+// groupQueue is unused on this architecture.
+type groupQueue struct{}
+
 func detectLevel() level { return levelPortable }
 
 // Prefetch does nothing on this architecture.
@@ -36,10 +39,8 @@ func (level) scoreTile(tile *Tile, query []int8, multiplier float32, scores *[Ti
 	return scoreTilePortable(tile, query, multiplier, scores)
 }
 
-func (level) scanCodes(
-	table *CodeTable, slices []CodeSlice, firstTag uint32, cutoff float32, bounds []float32, rows []uint32,
-) int {
-	return scanCodesPortable(table, slices, firstTag, cutoff, bounds, rows)
+func (level) scanCodes(table *CodeTable, slices []CodeSlice, firstTag uint32, cutoff float32, output *ScanOutput) {
+	scanCodesPortable(table, slices, firstTag, cutoff, output)
 }
 
 func (level) rankKeys(keys, ranks *[MaxRankedKeys]int32, count int) {

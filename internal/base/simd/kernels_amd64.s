@@ -1175,280 +1175,349 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA transposeIndexes<>+0(SB)/8, $0x0d0905010c080400
-DATA transposeIndexes<>+8(SB)/8, $0x0f0b07030e0a0602
-DATA transposeIndexes<>+16(SB)/8, $0x0703050106020400
-GLOBL transposeIndexes<>(SB), RODATA|NOPTR, $24
-
-// func scanCodesAVX2(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, firstTag uint32, output *float32, rows *uint32) int
-// Requires: AVX, AVX2, CMOV, FMA3, MMX+, POPCNT
-TEXT ·scanCodesAVX2(SB), NOSPLIT, $24-80
-	VBROADCASTI128 transposeIndexes<>+0(SB), Y0
-	VPMOVZXBD      transposeIndexes<>+16(SB), Y1
-	MOVL           $0x0f0f0f0f, AX
-	VMOVD          AX, X2
-	VPBROADCASTD   X2, Y2
-	MOVL           $0x01010101, AX
-	VMOVD          AX, X3
-	VPBROADCASTD   X3, Y3
-	MOVQ           rows+64(FP), AX
-	MOVQ           output+56(FP), CX
-	SUBQ           CX, AX
-	MOVQ           AX, 16(SP)
-	MOVQ           slices+0(FP), AX
-	MOVQ           wordCount+32(FP), CX
-	MOVQ           sliceCount+16(FP), DX
-	IMUL3Q         $0x10, CX, CX
-	MOVQ           CX, 8(SP)
-	ADDQ           $0x10, CX
-	IMUL3Q         $0x30, DX, DX
-	ADDQ           AX, DX
-	MOVQ           DX, (SP)
-	MOVQ           slices+0(FP), DX
-	MOVQ           (AX), BX
-	MOVQ           lookahead+24(FP), SI
-
-lookahead:
-	CMPQ DX, (SP)
-	JAE  firstLineDone
-	MOVQ 8(DX), DI
-	LEAQ (BX)(CX*4), R8
-	CMPQ R8, DI
-	JA   firstLineLast
-
-firstLine:
-	PREFETCHT1 (BX)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R8
-	JB         firstLine
-	JMP        firstLineDone
-
-firstLineLast:
-	MOVQ       BX, R9
-	CMPQ       R9, DI
-	CMOVQHI    DI, R9
-	PREFETCHT1 (R9)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R8
-	JBE        firstLineLast
-	ADDQ       $0x30, DX
-	CMPQ       DX, (SP)
-	JAE        firstLineDone
-	MOVQ       (DX), BX
-
-firstLineDone:
-	DECQ SI
-	JNZ  lookahead
-	MOVQ output+56(FP), SI
+// func listGroupsAVX2(slices *byte, sliceCount int, groupBytes int, firstTag uint32, entries *byte, tags *uint32, minCount int) (listedCount int, groupCount int)
+// Requires: AVX, AVX2, BMI2
+TEXT ·listGroupsAVX2(SB), NOSPLIT, $0-72
+	MOVQ         slices+0(FP), AX
+	MOVQ         entries+32(FP), CX
+	MOVQ         tags+40(FP), DX
+	VBROADCASTSS firstTag+24(FP), Y0
+	VPADDD       groupOffsets<>+0(SB), Y0, Y0
+	MOVL         $0x00010000, BX
+	VMOVD        BX, X3
+	VPBROADCASTD X3, Y3
+	MOVL         $0x00000020, BX
+	VMOVD        BX, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         groupBytes+16(FP), BX
+	VMOVQ        BX, X1
+	VPERM2I128   $0x00, Y1, Y1, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPERM2I128   $0x08, Y1, Y1, Y1
+	XORQ         BX, BX
+	XORQ         SI, SI
+	MOVL         $0xffffffff, DI
 
 slice:
-	MOVQ (AX), DI
+	MOVL           24(AX), R8
+	MOVL           28(AX), R9
+	LEAQ           3(R9), R10
+	MOVQ           R8, R11
+	ANDQ           $-4, R11
+	SUBQ           R11, R10
+	SHRQ           $0x02, R10
+	ADDQ           SI, R10
+	VBROADCASTI128 (AX), Y5
+	VPADDQ         Y1, Y5, Y5
+	VMOVDQA        Y0, Y6
+	MOVQ           SI, R11
 
-	// A lane's offset is negative before the slice's first row.
-	VBROADCASTSS 32(AX), Y6
-	VPBROADCASTD 36(AX), Y5
-	VPSUBD       Y6, Y5, Y5
-	VPSLLD       $0x1e, Y6, Y6
-	VPSRLD       $0x1e, Y6, Y6
-	VMOVUPS      scanConstantsAVX2<>+0(SB), Y4
-	VPSUBD       Y6, Y4, Y4
+groups:
+	IMUL3Q  $0x10, R11, R12
+	VMOVDQU Y5, (CX)(R12*1)
+	VPADDQ  Y2, Y5, Y5
+	VMOVDQU Y5, 32(CX)(R12*1)
+	VPADDQ  Y2, Y5, Y5
+	VMOVDQU Y5, 64(CX)(R12*1)
+	VPADDQ  Y2, Y5, Y5
+	VMOVDQU Y5, 96(CX)(R12*1)
+	VPADDQ  Y2, Y5, Y5
+	VMOVDQU Y6, (DX)(R11*4)
+	VPADDD  Y4, Y6, Y6
+	ADDQ    $0x08, R11
+	CMPQ    R11, R10
+	JB      groups
+
+	// Clear the bits of the rows before start, and from end on.
+	ANDL   $0x03, R8
+	SHRXL  R8, DI, R8
+	ANDL   R8, (DX)(SI*4)
+	NEGL   R9
+	ANDL   $0x03, R9
+	SHLXL  R9, DI, R9
+	ROLL   $0x1c, R9
+	ANDL   R9, -4(DX)(R10*4)
+	MOVQ   R10, SI
+	VPADDD Y3, Y0, Y0
+	ADDQ   $0x28, AX
+	INCQ   BX
+	CMPQ   SI, minCount+48(FP)
+	JGE    done
+	CMPQ   BX, sliceCount+8(FP)
+	JB     slice
+
+done:
+	MOVQ BX, listedCount+56(FP)
+	MOVQ SI, groupCount+64(FP)
+	VZEROUPPER
+	RET
+
+DATA groupOffsets<>+0(SB)/4, $0xf0000000
+DATA groupOffsets<>+4(SB)/4, $0xf0000004
+DATA groupOffsets<>+8(SB)/4, $0xf0000008
+DATA groupOffsets<>+12(SB)/4, $0xf000000c
+DATA groupOffsets<>+16(SB)/4, $0xf0000010
+DATA groupOffsets<>+20(SB)/4, $0xf0000014
+DATA groupOffsets<>+24(SB)/4, $0xf0000018
+DATA groupOffsets<>+28(SB)/4, $0xf000001c
+GLOBL groupOffsets<>(SB), RODATA|NOPTR, $32
+
+DATA transposeIndexes<>+0(SB)/8, $0x0d0905010c080400
+DATA transposeIndexes<>+8(SB)/8, $0x0f0b07030e0a0602
+GLOBL transposeIndexes<>(SB), RODATA|NOPTR, $16
+
+// func scanCodesAVX2(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+// Requires: AVX, AVX2, FMA3, MMX+, POPCNT
+TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-104
+	VBROADCASTI128 transposeIndexes<>+0(SB), Y0
+	MOVL           $0x0f0f0f0f, AX
+	VMOVD          AX, X1
+	VPBROADCASTD   X1, Y1
+	MOVL           $0x01010101, AX
+	VMOVD          AX, X2
+	VPBROADCASTD   X2, Y2
+	MOVQ           entries+0(FP), AX
+	XORQ           CX, CX
+	SHLQ           $0x06, end+24(FP)
+	SHLQ           $0x06, lookahead+32(FP)
+	SHLQ           $0x06, count+40(FP)
+	MOVQ           first+16(FP), DX
+	MOVQ           wordCount+56(FP), BX
+	IMUL3Q         $0x40, DX, DX
+	IMUL3Q         $0x10, BX, BX
 
 block:
-	CMPQ DX, (SP)
-	JAE  lineDone
-	MOVQ 8(DX), R8
-	LEAQ (BX)(CX*4), R9
-	CMPQ R9, R8
-	JA   lineLast
+	MOVQ lookahead+32(FP), SI
+	ADDQ DX, SI
+	CMPQ SI, count+40(FP)
+	JGE  scan
+	MOVQ (AX)(SI*1), DI
+	MOVQ 16(AX)(SI*1), R8
+	MOVQ 32(AX)(SI*1), R9
+	MOVQ 48(AX)(SI*1), SI
+	XORQ R10, R10
 
 line:
-	PREFETCHT1 (BX)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R9
+	PREFETCHT1 (DI)(R10*1)
+	PREFETCHT1 (R8)(R10*1)
+	PREFETCHT1 (R9)(R10*1)
+	PREFETCHT1 (SI)(R10*1)
+	ADDQ       $0x40, R10
+	CMPQ       R10, BX
 	JB         line
-	JMP        lineDone
+	PREFETCHT1 (DI)(BX*1)
+	PREFETCHT1 (R8)(BX*1)
+	PREFETCHT1 (R9)(BX*1)
+	PREFETCHT1 (SI)(BX*1)
 
-lineLast:
-	MOVQ       BX, R10
-	CMPQ       R10, R8
-	CMOVQHI    R8, R10
-	PREFETCHT1 (R10)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R9
-	JBE        lineLast
-	ADDQ       $0x30, DX
-	CMPQ       DX, (SP)
-	JAE        lineDone
-	MOVQ       (DX), BX
-
-lineDone:
-	LEAQ    (DI)(CX*1), R9
-	CMPQ    R9, 8(AX)
-	CMOVQHI DI, R9
-	LEAQ    (R9)(CX*1), R10
-	CMPQ    R10, 8(AX)
-	CMOVQHI DI, R10
-	LEAQ    (R10)(CX*1), R11
-	CMPQ    R11, 8(AX)
-	CMOVQHI DI, R11
-	XORQ    R8, R8
-	MOVQ    table+8(FP), R12
-	VXORPS  Y6, Y6, Y6
-	VXORPS  Y11, Y11, Y11
+scan:
+	TESTQ  DX, DX
+	JS     nextBlock
+	MOVQ   (AX)(DX*1), SI
+	MOVQ   16(AX)(DX*1), DI
+	MOVQ   32(AX)(DX*1), R8
+	MOVQ   48(AX)(DX*1), R9
+	MOVQ   table+48(FP), R10
+	MOVQ   wordCount+56(FP), R11
+	VXORPS Y3, Y3, Y3
+	VXORPS Y4, Y4, Y4
 
 group:
-	VXORPS Y12, Y12, Y12
-	VXORPS Y13, Y13, Y13
+	VXORPS Y5, Y5, Y5
+	VXORPS Y6, Y6, Y6
 
-word:
-	VMOVDQU     (DI)(R8*1), X7
-	VINSERTI128 $0x01, (R9)(R8*1), Y7, Y7
-	VMOVDQU     (R10)(R8*1), X8
-	VINSERTI128 $0x01, (R11)(R8*1), Y8, Y8
+words:
+	VMOVDQU     (SI), Y7
 	VPSHUFB     Y0, Y7, Y7
-	VPERMD      Y7, Y1, Y7
+	VMOVDQU     (DI), Y8
 	VPSHUFB     Y0, Y8, Y8
-	VPERMD      Y8, Y1, Y8
-
-	// The lanes become bytes 0 and 1 of the word, and bytes 2 and 3.
-	VPUNPCKLQDQ Y8, Y7, Y14
-	VPUNPCKHQDQ Y8, Y7, Y8
-	VPSRLW      $0x04, Y14, Y7
-	VPAND       Y2, Y14, Y14
-	VMOVDQU     (R12)(R8*8), Y15
-	VPSHUFB     Y14, Y15, Y14
-	VPAND       Y2, Y7, Y7
-	VMOVDQU     64(R12)(R8*8), Y15
-	VPSHUFB     Y7, Y15, Y7
-	VPADDB      Y7, Y14, Y14
-	VPSRLW      $0x04, Y8, Y7
-	VPAND       Y2, Y8, Y8
-	VMOVDQU     32(R12)(R8*8), Y15
-	VPSHUFB     Y8, Y15, Y8
-	VPAND       Y2, Y7, Y7
-	VMOVDQU     96(R12)(R8*8), Y15
-	VPSHUFB     Y7, Y15, Y7
-	VPADDB      Y7, Y8, Y8
-	VPUNPCKLBW  Y8, Y14, Y7
-	VPUNPCKHBW  Y8, Y14, Y8
-	VPMADDUBSW  Y3, Y7, Y7
-	VPADDW      Y7, Y12, Y12
-	VPMADDUBSW  Y3, Y8, Y8
-	VPADDW      Y8, Y13, Y13
-	ADDQ        $0x10, R8
-	CMPQ        R8, 8(SP)
-	JZ          widen
+	VMOVDQU     (R8), Y9
+	VPSHUFB     Y0, Y9, Y9
+	VMOVDQU     (R9), Y10
+	VPSHUFB     Y0, Y10, Y10
+	VPUNPCKLDQ  Y8, Y7, Y11
+	VPUNPCKLDQ  Y10, Y9, Y12
+	VPUNPCKLQDQ Y12, Y11, Y13
+	VPUNPCKHQDQ Y12, Y11, Y11
+	VPSRLW      $0x04, Y13, Y12
+	VPAND       Y1, Y13, Y13
+	VMOVDQU     (R10), Y14
+	VPSHUFB     Y13, Y14, Y13
+	VPAND       Y1, Y12, Y12
+	VMOVDQU     32(R10), Y14
+	VPSHUFB     Y12, Y14, Y12
+	VPADDB      Y12, Y13, Y13
+	VPSRLW      $0x04, Y11, Y12
+	VPAND       Y1, Y11, Y11
+	VMOVDQU     64(R10), Y14
+	VPSHUFB     Y11, Y14, Y11
+	VPAND       Y1, Y12, Y12
+	VMOVDQU     96(R10), Y14
+	VPSHUFB     Y12, Y14, Y12
+	VPADDB      Y12, Y11, Y11
+	VPUNPCKLBW  Y11, Y13, Y12
+	VPMADDUBSW  Y2, Y12, Y12
+	VPADDW      Y12, Y5, Y5
+	VPUNPCKHBW  Y11, Y13, Y11
+	VPMADDUBSW  Y2, Y11, Y11
+	VPADDW      Y11, Y6, Y6
+	VPUNPCKHDQ  Y8, Y7, Y7
+	VPUNPCKHDQ  Y10, Y9, Y8
+	VPUNPCKLQDQ Y8, Y7, Y9
+	VPUNPCKHQDQ Y8, Y7, Y7
+	VPSRLW      $0x04, Y9, Y8
+	VPAND       Y1, Y9, Y9
+	VMOVDQU     128(R10), Y10
+	VPSHUFB     Y9, Y10, Y9
+	VPAND       Y1, Y8, Y8
+	VMOVDQU     160(R10), Y10
+	VPSHUFB     Y8, Y10, Y8
+	VPADDB      Y8, Y9, Y9
+	VPSRLW      $0x04, Y7, Y8
+	VPAND       Y1, Y7, Y7
+	VMOVDQU     192(R10), Y10
+	VPSHUFB     Y7, Y10, Y7
+	VPAND       Y1, Y8, Y8
+	VMOVDQU     224(R10), Y10
+	VPSHUFB     Y8, Y10, Y8
+	VPADDB      Y8, Y7, Y7
+	VPUNPCKLBW  Y7, Y9, Y8
+	VPMADDUBSW  Y2, Y8, Y8
+	VPADDW      Y8, Y5, Y5
+	VPUNPCKHBW  Y7, Y9, Y7
+	VPMADDUBSW  Y2, Y7, Y7
+	VPADDW      Y7, Y6, Y6
+	ADDQ        $0x20, SI
+	ADDQ        $0x20, DI
+	ADDQ        $0x20, R8
+	ADDQ        $0x20, R9
+	ADDQ        $0x00000100, R10
+	SUBQ        $0x02, R11
+	JLE         widen
 
 	// The 16-bit sums hold at most 64 words.
-	TESTQ $0x000003f0, R8
-	JNZ   word
+	TESTQ $0x0000003e, R11
+	JNZ   words
 
 widen:
-	VEXTRACTI128 $0x01, Y12, X14
-	VPADDW       X12, X14, X14
-	VPMOVZXWD    X14, Y14
-	VPADDD       Y14, Y6, Y6
-	VEXTRACTI128 $0x01, Y13, X12
-	VPADDW       X13, X12, X12
-	VPMOVZXWD    X12, Y12
-	VPADDD       Y12, Y11, Y11
-	CMPQ         R8, 8(SP)
-	JNZ          group
-	VMOVDQU      (DI)(R8*1), X9
-	VINSERTI128  $0x01, (R9)(R8*1), Y9, Y9
-	VCVTDQ2PS    Y6, Y6
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS total+44(FP), Y13
-	VSUBPS       Y12, Y13, Y12
-	VBROADCASTSS multiplier+40(FP), Y13
-	VFMADD132PS  Y13, Y12, Y6
-	VBROADCASTSS 16(AX), Y12
-	VADDPS       Y9, Y12, Y12
-	VPSLLD       $0x13, Y9, Y9
-	VPSRLD       $0x01, Y9, Y9
-	VFMADD231PS  Y9, Y6, Y12
-	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y6
-	VMINPS       Y12, Y6, Y12
-	VBROADCASTSS cutoff+48(FP), Y6
-	VCMPPS       $0x1a, Y6, Y12, Y6
-	VPCMPGTD     Y4, Y5, Y13
-	VPANDN       Y13, Y4, Y13
-	VPAND        Y13, Y6, Y6
-	VMOVMSKPS    Y6, R9
-	TESTL        R9, R9
-	JZ           next0
+	VEXTRACTI128 $0x01, Y5, X7
+	VPADDW       X5, X7, X7
+	VPMOVZXWD    X7, Y7
+	VPADDD       Y7, Y3, Y3
+	VEXTRACTI128 $0x01, Y6, X5
+	VPADDW       X6, X5, X5
+	VPMOVZXWD    X5, Y5
+	VPADDD       Y5, Y4, Y4
+	TESTQ        R11, R11
+	JG           group
+	JZ           factors
+	SUBQ         $0x10, SI
+	SUBQ         $0x10, DI
+	SUBQ         $0x10, R8
+	SUBQ         $0x10, R9
+
+factors:
+	VBROADCASTI128 (SI), Y6
+	VINSERTI128    $0x01, (DI), Y6, Y6
+	VMOVUPS        (AX)(DX*1), Y5
+	VPSHUFD        $0xff, Y5, Y7
+	VPSHUFD        $0xaa, Y5, Y5
+	VCVTDQ2PS      Y3, Y3
+	VBROADCASTSS   total+68(FP), Y8
+	VSUBPS         Y7, Y8, Y7
+	VBROADCASTSS   multiplier+64(FP), Y8
+	VFMADD132PS    Y8, Y7, Y3
+	VADDPS         Y6, Y5, Y5
+	VPSLLD         $0x13, Y6, Y6
+	VPSRLD         $0x01, Y6, Y6
+	VFMADD231PS    Y6, Y3, Y5
+	VBROADCASTSS   cutoff+72(FP), Y3
+	VCMPPS         $0x1a, Y3, Y5, Y3
+	VTESTPS        Y3, Y3
+	JZ             next0
+	MOVQ           DX, SI
+	SHRQ           $0x02, SI
+	ADDQ           tags+8(FP), SI
+	VBROADCASTI128 (SI), Y7
+	VMOVUPS        scanConstantsAVX2<>+64(SB), Y6
+	VPERMPS        Y7, Y6, Y7
+	VPSLLVD        scanConstantsAVX2<>+0(SB), Y7, Y6
+	VPADDD         scanConstantsAVX2<>+0(SB), Y7, Y7
+	VBROADCASTSS   scanConstantsAVX2<>+136(SB), Y8
+	VANDPS         Y8, Y7, Y7
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y6
-	VMAXPS       Y6, Y12, Y12
-	VBROADCASTSS firstTag+52(FP), Y6
-	VPADDD       Y4, Y6, Y6
-	LEAQ         laneOrders<>+0(SB), R12
-	VPMOVZXBD    (R12)(R9*8), Y13
-	VPERMPS      Y12, Y13, Y12
-	VPERMPS      Y6, Y13, Y6
-	VMOVUPS      Y12, (SI)
-	MOVQ         16(SP), R12
-	VMOVUPS      Y6, (SI)(R12*1)
-	POPCNTL      R9, R9
-	LEAQ         (SI)(R9*4), SI
+	VBROADCASTSS scanConstantsAVX2<>+128(SB), Y8
+	VMAXPS       Y8, Y5, Y5
+	VBROADCASTSS scanConstantsAVX2<>+132(SB), Y8
+	VMINPS       Y8, Y5, Y5
+	VPAND        Y6, Y3, Y3
+	VMOVMSKPS    Y3, SI
+	LEAQ         laneOrders<>+0(SB), DI
+	VPMOVZXBD    (DI)(SI*8), Y3
+	VPERMPS      Y5, Y3, Y5
+	VPERMPS      Y7, Y3, Y7
+	MOVQ         output+80(FP), DI
+	VMOVUPS      Y5, (DI)(CX*4)
+	MOVQ         rows+88(FP), DI
+	VMOVUPS      Y7, (DI)(CX*4)
+	POPCNTL      SI, SI
+	ADDQ         SI, CX
 
 next0:
-	VBROADCASTSS scanConstantsAVX2<>+72(SB), Y6
-	VPADDD       Y6, Y4, Y4
-	VMOVDQU      (R10)(R8*1), X10
-	VINSERTI128  $0x01, (R11)(R8*1), Y10, Y10
-	VCVTDQ2PS    Y11, Y11
-	VBROADCASTSS 20(AX), Y6
-	VBROADCASTSS total+44(FP), Y12
-	VSUBPS       Y6, Y12, Y6
-	VBROADCASTSS multiplier+40(FP), Y12
-	VFMADD132PS  Y12, Y6, Y11
-	VBROADCASTSS 16(AX), Y6
-	VADDPS       Y10, Y6, Y6
-	VPSLLD       $0x13, Y10, Y10
-	VPSRLD       $0x01, Y10, Y10
-	VFMADD231PS  Y10, Y11, Y6
-	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y11
-	VMINPS       Y6, Y11, Y6
-	VBROADCASTSS cutoff+48(FP), Y11
-	VCMPPS       $0x1a, Y11, Y6, Y11
-	VPCMPGTD     Y4, Y5, Y12
-	VPANDN       Y12, Y4, Y12
-	VPAND        Y12, Y11, Y11
-	VMOVMSKPS    Y11, R8
-	TESTL        R8, R8
-	JZ           next1
+	VBROADCASTI128 (R8), Y5
+	VINSERTI128    $0x01, (R9), Y5, Y5
+	VMOVUPS        32(AX)(DX*1), Y3
+	VPSHUFD        $0xff, Y3, Y6
+	VPSHUFD        $0xaa, Y3, Y3
+	VCVTDQ2PS      Y4, Y4
+	VBROADCASTSS   total+68(FP), Y7
+	VSUBPS         Y6, Y7, Y6
+	VBROADCASTSS   multiplier+64(FP), Y7
+	VFMADD132PS    Y7, Y6, Y4
+	VADDPS         Y5, Y3, Y3
+	VPSLLD         $0x13, Y5, Y5
+	VPSRLD         $0x01, Y5, Y5
+	VFMADD231PS    Y5, Y4, Y3
+	VBROADCASTSS   cutoff+72(FP), Y4
+	VCMPPS         $0x1a, Y4, Y3, Y4
+	VTESTPS        Y4, Y4
+	JZ             next1
+	MOVQ           DX, SI
+	SHRQ           $0x02, SI
+	ADDQ           tags+8(FP), SI
+	VBROADCASTI128 (SI), Y6
+	VMOVUPS        scanConstantsAVX2<>+96(SB), Y5
+	VPERMPS        Y6, Y5, Y6
+	VPSLLVD        scanConstantsAVX2<>+0(SB), Y6, Y5
+	VPADDD         scanConstantsAVX2<>+0(SB), Y6, Y6
+	VBROADCASTSS   scanConstantsAVX2<>+136(SB), Y7
+	VANDPS         Y7, Y6, Y6
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y11
-	VMAXPS       Y11, Y6, Y6
-	VBROADCASTSS firstTag+52(FP), Y11
-	VPADDD       Y4, Y11, Y11
-	LEAQ         laneOrders<>+0(SB), R9
-	VPMOVZXBD    (R9)(R8*8), Y12
-	VPERMPS      Y6, Y12, Y6
-	VPERMPS      Y11, Y12, Y11
-	VMOVUPS      Y6, (SI)
-	MOVQ         16(SP), R9
-	VMOVUPS      Y11, (SI)(R9*1)
-	POPCNTL      R8, R8
-	LEAQ         (SI)(R8*4), SI
+	VBROADCASTSS scanConstantsAVX2<>+128(SB), Y7
+	VMAXPS       Y7, Y3, Y3
+	VBROADCASTSS scanConstantsAVX2<>+132(SB), Y7
+	VMINPS       Y7, Y3, Y3
+	VPAND        Y5, Y4, Y4
+	VMOVMSKPS    Y4, SI
+	LEAQ         laneOrders<>+0(SB), DI
+	VPMOVZXBD    (DI)(SI*8), Y4
+	VPERMPS      Y3, Y4, Y3
+	VPERMPS      Y6, Y4, Y6
+	MOVQ         output+80(FP), DI
+	VMOVUPS      Y3, (DI)(CX*4)
+	MOVQ         rows+88(FP), DI
+	VMOVUPS      Y6, (DI)(CX*4)
+	POPCNTL      SI, SI
+	ADDQ         SI, CX
 
 next1:
-	VBROADCASTSS scanConstantsAVX2<>+72(SB), Y6
-	VPADDD       Y6, Y4, Y4
-	LEAQ         (DI)(CX*4), DI
-	CMPQ         DI, 8(AX)
-	JB           block
-	ADDL         $0x00010000, firstTag+52(FP)
-	ADDQ         $0x30, AX
-	CMPQ         AX, (SP)
-	JB           slice
-	MOVQ         output+56(FP), AX
-	SUBQ         AX, SI
-	SHRQ         $0x02, SI
-	MOVQ         SI, ret+72(FP)
+nextBlock:
+	ADDQ $0x40, DX
+	CMPQ DX, end+24(FP)
+	JL   block
+	MOVQ CX, ret+96(FP)
 	VZEROUPPER
 	RET
 
@@ -1456,22 +1525,38 @@ DATA scanConstantsAVX2<>+0(SB)/4, $0x00000000
 DATA scanConstantsAVX2<>+4(SB)/4, $0x00000001
 DATA scanConstantsAVX2<>+8(SB)/4, $0x00000002
 DATA scanConstantsAVX2<>+12(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+16(SB)/4, $0x00000004
-DATA scanConstantsAVX2<>+20(SB)/4, $0x00000005
-DATA scanConstantsAVX2<>+24(SB)/4, $0x00000006
-DATA scanConstantsAVX2<>+28(SB)/4, $0x00000007
-DATA scanConstantsAVX2<>+32(SB)/4, $0x00000008
-DATA scanConstantsAVX2<>+36(SB)/4, $0x00000009
-DATA scanConstantsAVX2<>+40(SB)/4, $0x0000000a
-DATA scanConstantsAVX2<>+44(SB)/4, $0x0000000b
-DATA scanConstantsAVX2<>+48(SB)/4, $0x0000000c
-DATA scanConstantsAVX2<>+52(SB)/4, $0x0000000d
-DATA scanConstantsAVX2<>+56(SB)/4, $0x0000000e
-DATA scanConstantsAVX2<>+60(SB)/4, $0x0000000f
-DATA scanConstantsAVX2<>+64(SB)/4, $0xff7fffff
-DATA scanConstantsAVX2<>+68(SB)/4, $0x7f7fffff
-DATA scanConstantsAVX2<>+72(SB)/4, $0x00000008
-GLOBL scanConstantsAVX2<>(SB), RODATA|NOPTR, $76
+DATA scanConstantsAVX2<>+16(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+20(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+24(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+28(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+32(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+36(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+40(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+44(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+48(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+52(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+56(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+60(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+64(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+68(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+72(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+76(SB)/4, $0x00000000
+DATA scanConstantsAVX2<>+80(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+84(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+88(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+92(SB)/4, $0x00000001
+DATA scanConstantsAVX2<>+96(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+100(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+104(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+108(SB)/4, $0x00000002
+DATA scanConstantsAVX2<>+112(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+116(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+120(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+124(SB)/4, $0x00000003
+DATA scanConstantsAVX2<>+128(SB)/4, $0xff7fffff
+DATA scanConstantsAVX2<>+132(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX2<>+136(SB)/4, $0x0fffffff
+GLOBL scanConstantsAVX2<>(SB), RODATA|NOPTR, $140
 
 DATA laneOrders<>+0(SB)/8, $0x0000000000000000
 DATA laneOrders<>+8(SB)/8, $0x0000000000000000
@@ -1731,188 +1816,195 @@ DATA laneOrders<>+2032(SB)/8, $0x0007060504030201
 DATA laneOrders<>+2040(SB)/8, $0x0706050403020100
 GLOBL laneOrders<>(SB), RODATA|NOPTR, $2048
 
-// func scanCodesAVX512(slices *byte, table *byte, sliceCount int, lookahead int, wordCount int, multiplier float32, total float32, cutoff float32, firstTag uint32, output *float32, rows *uint32) int
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+, POPCNT
-TEXT ·scanCodesAVX512(SB), NOSPLIT, $24-80
-	VBROADCASTSS scanConstantsAVX512<>+68(SB), Z0
-	VBROADCASTSS scanConstantsAVX512<>+72(SB), Z1
-	VBROADCASTSS multiplier+40(FP), Z2
-	VBROADCASTSS cutoff+48(FP), Z3
-	VBROADCASTSS total+44(FP), Z4
+// func scanCodesAVX512(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, MMX+, POPCNT
+TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-104
+	VBROADCASTSS multiplier+64(FP), Z0
+	VBROADCASTSS cutoff+72(FP), Z1
+	VBROADCASTSS total+68(FP), Z2
 	MOVL         $0x0f0f0f0f, AX
+	VMOVD        AX, X3
+	VPBROADCASTD X3, Z3
+	MOVL         $0x30201000, AX
+	VMOVD        AX, X4
+	VPBROADCASTD X4, Z4
+	MOVL         $0x01010101, AX
 	VMOVD        AX, X5
 	VPBROADCASTD X5, Z5
-	MOVL         $0x30201000, AX
-	VMOVD        AX, X6
-	VPBROADCASTD X6, Z6
-	MOVL         $0x01010101, AX
-	VMOVD        AX, X7
-	VPBROADCASTD X7, Z7
-	MOVQ         rows+64(FP), AX
-	MOVQ         output+56(FP), CX
-	SUBQ         CX, AX
-	MOVQ         AX, 16(SP)
-	MOVQ         slices+0(FP), AX
-	MOVQ         wordCount+32(FP), CX
-	MOVQ         sliceCount+16(FP), DX
-	IMUL3Q       $0x10, CX, CX
-	MOVQ         CX, 8(SP)
-	ADDQ         $0x10, CX
-	IMUL3Q       $0x30, DX, DX
-	ADDQ         AX, DX
-	MOVQ         DX, (SP)
-	MOVQ         slices+0(FP), DX
-	MOVQ         (AX), BX
-	MOVQ         lookahead+24(FP), SI
-
-lookahead:
-	CMPQ DX, (SP)
-	JAE  firstLineDone
-	MOVQ 8(DX), DI
-	LEAQ (BX)(CX*4), R8
-	CMPQ R8, DI
-	JA   firstLineLast
-
-firstLine:
-	PREFETCHT1 (BX)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R8
-	JB         firstLine
-	JMP        firstLineDone
-
-firstLineLast:
-	MOVQ       BX, R9
-	CMPQ       R9, DI
-	CMOVQHI    DI, R9
-	PREFETCHT1 (R9)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R8
-	JBE        firstLineLast
-	ADDQ       $0x30, DX
-	CMPQ       DX, (SP)
-	JAE        firstLineDone
-	MOVQ       (DX), BX
-
-firstLineDone:
-	DECQ SI
-	JNZ  lookahead
-	MOVQ output+56(FP), SI
-
-slice:
-	MOVQ (AX), DI
-
-	// A lane's offset is negative before the slice's first row.
-	VBROADCASTSS 32(AX), Z10
-	VPBROADCASTD 36(AX), Z9
-	VPSUBD       Z10, Z9, Z9
-	VPSLLD       $0x1e, Z10, Z10
-	VPSRLD       $0x1e, Z10, Z10
-	VMOVUPS      scanConstantsAVX512<>+0(SB), Z8
-	VPSUBD       Z10, Z8, Z8
-	VBROADCASTSS 16(AX), Z10
-	VBROADCASTSS 20(AX), Z13
+	MOVQ         entries+0(FP), AX
+	XORQ         CX, CX
+	SHLQ         $0x06, end+24(FP)
+	SHLQ         $0x06, lookahead+32(FP)
+	SHLQ         $0x06, count+40(FP)
+	MOVQ         first+16(FP), DX
+	MOVQ         wordCount+56(FP), BX
+	IMUL3Q       $0x40, DX, DX
+	IMUL3Q       $0x10, BX, BX
 
 block:
-	CMPQ DX, (SP)
-	JAE  lineDone
-	MOVQ 8(DX), R8
-	LEAQ (BX)(CX*4), R9
-	CMPQ R9, R8
-	JA   lineLast
+	MOVQ lookahead+32(FP), SI
+	ADDQ DX, SI
+	CMPQ SI, count+40(FP)
+	JGE  scan
+	MOVQ (AX)(SI*1), DI
+	MOVQ 16(AX)(SI*1), R8
+	MOVQ 32(AX)(SI*1), R9
+	MOVQ 48(AX)(SI*1), SI
+	XORQ R10, R10
 
 line:
-	PREFETCHT1 (BX)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R9
+	PREFETCHT1 (DI)(R10*1)
+	PREFETCHT1 (R8)(R10*1)
+	PREFETCHT1 (R9)(R10*1)
+	PREFETCHT1 (SI)(R10*1)
+	ADDQ       $0x40, R10
+	CMPQ       R10, BX
 	JB         line
-	JMP        lineDone
+	PREFETCHT1 (DI)(BX*1)
+	PREFETCHT1 (R8)(BX*1)
+	PREFETCHT1 (R9)(BX*1)
+	PREFETCHT1 (SI)(BX*1)
 
-lineLast:
-	MOVQ       BX, R10
-	CMPQ       R10, R8
-	CMOVQHI    R8, R10
-	PREFETCHT1 (R10)
-	ADDQ       $0x40, BX
-	CMPQ       BX, R9
-	JBE        lineLast
-	ADDQ       $0x30, DX
-	CMPQ       DX, (SP)
-	JAE        lineDone
-	MOVQ       (DX), BX
+scan:
+	TESTQ  DX, DX
+	JS     nextBlock
+	MOVQ   (AX)(DX*1), SI
+	MOVQ   16(AX)(DX*1), DI
+	MOVQ   32(AX)(DX*1), R8
+	MOVQ   48(AX)(DX*1), R9
+	MOVQ   table+48(FP), R10
+	MOVQ   wordCount+56(FP), R11
+	VXORPS Z6, Z6, Z6
 
-lineDone:
-	LEAQ    (DI)(CX*1), R9
-	CMPQ    R9, 8(AX)
-	CMOVQHI DI, R9
-	LEAQ    (R9)(CX*1), R10
-	CMPQ    R10, 8(AX)
-	CMOVQHI DI, R10
-	LEAQ    (R10)(CX*1), R11
-	CMPQ    R11, 8(AX)
-	CMOVQHI DI, R11
-	XORQ    R8, R8
-	MOVQ    table+8(FP), R12
-	VXORPS  Z14, Z14, Z14
+	// Two columns of two groups take one insertion.
+	SUBQ $0x04, R11
+	JL   rest
+
+words:
+	VBROADCASTI64X4 (SI), Z7
+	VINSERTI64X4    $0x01, (DI), Z7, Z7
+	VBROADCASTI64X4 (R8), Z8
+	VINSERTI64X4    $0x01, (R9), Z8, Z8
+	VSHUFI32X4      $0x88, Z8, Z7, Z9
+	VPSRLD          $0x04, Z9, Z10
+	VPTERNLOGD      $0xea, Z4, Z3, Z9
+	VPTERNLOGD      $0xea, Z4, Z3, Z10
+	VPERMB          (R10), Z9, Z9
+	VPERMB          64(R10), Z10, Z10
+	VPADDB          Z9, Z10, Z9
+	VPDPBUSD        Z5, Z9, Z6
+	VSHUFI32X4      $0xdd, Z8, Z7, Z7
+	VPSRLD          $0x04, Z7, Z8
+	VPTERNLOGD      $0xea, Z4, Z3, Z7
+	VPTERNLOGD      $0xea, Z4, Z3, Z8
+	VPERMB          128(R10), Z7, Z7
+	VPERMB          192(R10), Z8, Z8
+	VPADDB          Z7, Z8, Z7
+	VPDPBUSD        Z5, Z7, Z6
+	VBROADCASTI64X4 32(SI), Z7
+	VINSERTI64X4    $0x01, 32(DI), Z7, Z7
+	VBROADCASTI64X4 32(R8), Z8
+	VINSERTI64X4    $0x01, 32(R9), Z8, Z8
+	VSHUFI32X4      $0x88, Z8, Z7, Z9
+	VPSRLD          $0x04, Z9, Z10
+	VPTERNLOGD      $0xea, Z4, Z3, Z9
+	VPTERNLOGD      $0xea, Z4, Z3, Z10
+	VPERMB          256(R10), Z9, Z9
+	VPERMB          320(R10), Z10, Z10
+	VPADDB          Z9, Z10, Z9
+	VPDPBUSD        Z5, Z9, Z6
+	VSHUFI32X4      $0xdd, Z8, Z7, Z7
+	VPSRLD          $0x04, Z7, Z8
+	VPTERNLOGD      $0xea, Z4, Z3, Z7
+	VPTERNLOGD      $0xea, Z4, Z3, Z8
+	VPERMB          384(R10), Z7, Z7
+	VPERMB          448(R10), Z8, Z8
+	VPADDB          Z7, Z8, Z7
+	VPDPBUSD        Z5, Z7, Z6
+	ADDQ            $0x40, SI
+	ADDQ            $0x40, DI
+	ADDQ            $0x40, R8
+	ADDQ            $0x40, R9
+	ADDQ            $0x00000200, R10
+	SUBQ            $0x04, R11
+	JGE             words
+
+rest:
+	ADDQ $0x04, R11
+	JZ   factors
 
 word:
-	VMOVDQU      (DI)(R8*1), X11
-	VINSERTI128  $0x01, (R9)(R8*1), Y11, Y11
-	VINSERTI32X4 $0x02, (R10)(R8*1), Z11, Z11
-	VINSERTI32X4 $0x03, (R11)(R8*1), Z11, Z11
-	VPSRLD       $0x04, Z11, Z15
-	VPTERNLOGD   $0xea, Z6, Z5, Z11
-	VPTERNLOGD   $0xea, Z6, Z5, Z15
-	VPERMB       (R12)(R8*8), Z11, Z11
-	VPERMB       64(R12)(R8*8), Z15, Z15
-	VPADDB       Z11, Z15, Z11
-	VPDPBUSD     Z7, Z11, Z14
-	ADDQ         $0x10, R8
-	CMPQ         R8, 8(SP)
-	JNZ          word
-	VMOVDQU      (DI)(R8*1), X12
-	VINSERTI128  $0x01, (R9)(R8*1), Y12, Y12
-	VINSERTI32X4 $0x02, (R10)(R8*1), Z12, Z12
-	VINSERTI32X4 $0x03, (R11)(R8*1), Z12, Z12
-	VCVTDQ2PS    Z14, Z14
-	VSUBPS       Z13, Z4, Z15
-	VFMADD132PS  Z2, Z15, Z14
-	VADDPS       Z12, Z10, Z15
-	VPSLLD       $0x13, Z12, Z12
-	VPSRLD       $0x01, Z12, Z12
-	VFMADD231PS  Z12, Z14, Z15
-	VMINPS       Z15, Z0, Z15
-	VPCMPUD      $0x01, Z9, Z8, K1
-	VCMPPS       $0x1a, Z3, Z15, K1, K1
-	KMOVW        K1, R8
-	TESTL        R8, R8
-	JZ           next0
+	VBROADCASTI32X4 (SI), Z7
+	VINSERTI32X4    $0x01, (DI), Z7, Z7
+	VINSERTI32X4    $0x02, (R8), Z7, Z7
+	VINSERTI32X4    $0x03, (R9), Z7, Z7
+	VPSRLD          $0x04, Z7, Z8
+	VPTERNLOGD      $0xea, Z4, Z3, Z7
+	VPTERNLOGD      $0xea, Z4, Z3, Z8
+	VPERMB          (R10), Z7, Z7
+	VPERMB          64(R10), Z8, Z8
+	VPADDB          Z7, Z8, Z7
+	VPDPBUSD        Z5, Z7, Z6
+	ADDQ            $0x10, SI
+	ADDQ            $0x10, DI
+	ADDQ            $0x10, R8
+	ADDQ            $0x10, R9
+	ADDQ            $0x00000080, R10
+	DECQ            R11
+	JNZ             word
+
+factors:
+	VBROADCASTI32X4 (SI), Z8
+	VINSERTI32X4    $0x01, (DI), Z8, Z8
+	VINSERTI32X4    $0x02, (R8), Z8, Z8
+	VINSERTI32X4    $0x03, (R9), Z8, Z8
+	VMOVUPS         (AX)(DX*1), Z7
+	VPSHUFD         $0xff, Z7, Z9
+	VPSHUFD         $0xaa, Z7, Z7
+	VCVTDQ2PS       Z6, Z6
+	VSUBPS          Z9, Z2, Z9
+	VFMADD132PS     Z0, Z9, Z6
+	VADDPS          Z8, Z7, Z7
+	VPSLLD          $0x13, Z8, Z8
+	VPSRLD          $0x01, Z8, Z8
+	VFMADD231PS     Z8, Z6, Z7
+	VCMPPS          $0x1a, Z1, Z7, K1
+	KORTESTW        K1, K1
+	JZ              next0
+	MOVQ            DX, SI
+	SHRQ            $0x02, SI
+	ADDQ            tags+8(FP), SI
+	VBROADCASTI32X4 (SI), Z8
+	VMOVUPS         scanConstantsAVX512<>+64(SB), Z6
+	VPERMPS         Z8, Z6, Z8
+	VPSLLVD         scanConstantsAVX512<>+0(SB), Z8, Z6
+	VPADDD          scanConstantsAVX512<>+0(SB), Z8, Z8
+	VBROADCASTSS    scanConstantsAVX512<>+136(SB), Z9
+	VANDPS          Z9, Z8, Z8
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX512<>+64(SB), Z14
-	VMAXPS       Z14, Z15, Z15
-	VBROADCASTSS firstTag+52(FP), Z14
-	VPADDD       Z8, Z14, Z14
-	VCOMPRESSPS  Z15, K1, Z15
-	VCOMPRESSPS  Z14, K1, Z14
-	VMOVUPS      Z15, (SI)
-	MOVQ         16(SP), R9
-	VMOVUPS      Z14, (SI)(R9*1)
-	POPCNTL      R8, R8
-	LEAQ         (SI)(R8*4), SI
+	VBROADCASTSS scanConstantsAVX512<>+128(SB), Z9
+	VMAXPS       Z9, Z7, Z7
+	VBROADCASTSS scanConstantsAVX512<>+132(SB), Z9
+	VMINPS       Z9, Z7, Z7
+	VPMOVD2M     Z6, K2
+	KANDW        K2, K1, K1
+	KMOVW        K1, SI
+	VCOMPRESSPS  Z7, K1, Z7
+	VCOMPRESSPS  Z8, K1, Z8
+	MOVQ         output+80(FP), DI
+	VMOVUPS      Z7, (DI)(CX*4)
+	MOVQ         rows+88(FP), DI
+	VMOVUPS      Z8, (DI)(CX*4)
+	POPCNTL      SI, SI
+	ADDQ         SI, CX
 
 next0:
-	VPADDD Z1, Z8, Z8
-	LEAQ   (DI)(CX*4), DI
-	CMPQ   DI, 8(AX)
-	JB     block
-	ADDL   $0x00010000, firstTag+52(FP)
-	ADDQ   $0x30, AX
-	CMPQ   AX, (SP)
-	JB     slice
-	MOVQ   output+56(FP), AX
-	SUBQ   AX, SI
-	SHRQ   $0x02, SI
-	MOVQ   SI, ret+72(FP)
+nextBlock:
+	ADDQ $0x40, DX
+	CMPQ DX, end+24(FP)
+	JL   block
+	MOVQ CX, ret+96(FP)
 	VZEROUPPER
 	RET
 
@@ -1920,22 +2012,38 @@ DATA scanConstantsAVX512<>+0(SB)/4, $0x00000000
 DATA scanConstantsAVX512<>+4(SB)/4, $0x00000001
 DATA scanConstantsAVX512<>+8(SB)/4, $0x00000002
 DATA scanConstantsAVX512<>+12(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+16(SB)/4, $0x00000004
-DATA scanConstantsAVX512<>+20(SB)/4, $0x00000005
-DATA scanConstantsAVX512<>+24(SB)/4, $0x00000006
-DATA scanConstantsAVX512<>+28(SB)/4, $0x00000007
-DATA scanConstantsAVX512<>+32(SB)/4, $0x00000008
-DATA scanConstantsAVX512<>+36(SB)/4, $0x00000009
-DATA scanConstantsAVX512<>+40(SB)/4, $0x0000000a
-DATA scanConstantsAVX512<>+44(SB)/4, $0x0000000b
-DATA scanConstantsAVX512<>+48(SB)/4, $0x0000000c
-DATA scanConstantsAVX512<>+52(SB)/4, $0x0000000d
-DATA scanConstantsAVX512<>+56(SB)/4, $0x0000000e
-DATA scanConstantsAVX512<>+60(SB)/4, $0x0000000f
-DATA scanConstantsAVX512<>+64(SB)/4, $0xff7fffff
-DATA scanConstantsAVX512<>+68(SB)/4, $0x7f7fffff
-DATA scanConstantsAVX512<>+72(SB)/4, $0x00000010
-GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $76
+DATA scanConstantsAVX512<>+16(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+20(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+24(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+28(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+32(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+36(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+40(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+44(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+48(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+52(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+56(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+60(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+64(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+68(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+72(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+76(SB)/4, $0x00000000
+DATA scanConstantsAVX512<>+80(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+84(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+88(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+92(SB)/4, $0x00000001
+DATA scanConstantsAVX512<>+96(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+100(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+104(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+108(SB)/4, $0x00000002
+DATA scanConstantsAVX512<>+112(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+116(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+120(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+124(SB)/4, $0x00000003
+DATA scanConstantsAVX512<>+128(SB)/4, $0xff7fffff
+DATA scanConstantsAVX512<>+132(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX512<>+136(SB)/4, $0x0fffffff
+GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $140
 
 // func transformHadamardAVX2(values *float32, factors *float32, count int)
 // Requires: AVX

@@ -149,32 +149,33 @@ func generateSlice(random *rand.Rand, query []float32, base float32) (slice Code
 }
 
 func TestScanCodesEstimatesSignedSums(t *testing.T) {
-	require.EqualValues(t, 48, unsafe.Sizeof(CodeSlice{}))
+	require.EqualValues(t, 40, unsafe.Sizeof(CodeSlice{}))
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for trial := range 100 {
-			wordCount := []int{1, 4, 24, 65, 1024}[trial%5]
-			query, scanned := generateFloats(random, 32*wordCount), make([]CodeSlice, 1+random.IntN(1+60/wordCount))
+			wordCount := []int{1, 2, 4, 7, 24, 65, 1024}[trial%7]
+			query, scanned := generateFloats(random, 32*wordCount), make([]CodeSlice, 1+random.IntN(1+600/wordCount))
 			if trial%2 == 0 {
 				// Equal magnitudes give the largest table entries.
 				for index := range query {
 					query[index] = 1
 				}
 			}
-			var table CodeTable
-			table.Build(query)
+			var table, portableTable CodeTable
+			table.buildAtLevel(l, query)
+			portableTable.buildAtLevel(levelPortable, query)
 			var expected []float64
 			for index := range scanned {
-				slice, bounds := generateSlice(random, query, float32(index))
+				slice, bounds := generateSlice(random, query, float32(index%8))
 				scanned[index], expected = slice, append(expected, bounds...)
 			}
 			var all, portable, passed ScanOutput
-			table.scanAtLevel(l, scanned, 0, math.MaxFloat32, &all)
+			table.Scan(scanned, 0, math.MaxFloat32, &all)
 			require.Len(t, all.Bounds, len(expected))
-			table.scanAtLevel(levelPortable, scanned, 0, math.MaxFloat32, &portable)
+			portableTable.Scan(scanned, 0, math.MaxFloat32, &portable)
 			require.Equal(t, portable.rows[:len(expected)], all.rows[:len(expected)])
 			cutoff, passedCount := all.Bounds[random.IntN(len(expected))], 0
 			for first := 0; first < len(scanned); first += 3 {
-				table.scanAtLevel(l, scanned[:min(first+3, len(scanned))], first, cutoff, &passed)
+				table.Scan(scanned[:min(first+3, len(scanned))], first, cutoff, &passed)
 			}
 			for index, bound := range all.Bounds {
 				require.InDelta(t, portable.Bounds[index], bound, 1e-4*float64(wordCount))
@@ -220,11 +221,11 @@ func TestPackFactorsKeepsTheScaleAndRoundsTheBiasDown(t *testing.T) {
 func TestScanCodesClampsBoundsToTheFiniteRange(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		var table CodeTable
-		table.Build(generateFloats(random, 32))
+		table.buildAtLevel(l, generateFloats(random, 32))
 		for base, expected := range map[float64]float32{math.NaN(): -math.MaxFloat32, math.Inf(-1): -math.MaxFloat32, math.Inf(1): math.MaxFloat32} {
 			scanned, output := []CodeSlice{{ListTerms: ListTerms{Base: float32(base)}}}, new(ScanOutput)
 			scanned[0].SetRows(make([]byte, 8*GroupRows), 8, 0, 1)
-			table.scanAtLevel(l, scanned, 0, math.MaxFloat32, output)
+			table.Scan(scanned, 0, math.MaxFloat32, output)
 			require.Equal(t, []float32{expected}, output.Bounds)
 		}
 	})
@@ -257,15 +258,15 @@ func BenchmarkKernels(b *testing.B) {
 	var scanned [8]CodeSlice
 	var output ScanOutput
 	var scores [TileRows]float32
-	table.Build(generateFloats(random, 128))
 	data, tile, query := make([]byte, 1024*20), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
 	for index := range uint32(len(scanned)) {
 		scanned[index].SetRows(data, 20, 128*index, 128*(index+1))
 	}
 	for l := levelPortable; l <= activeLevel; l++ {
+		table.buildAtLevel(l, generateFloats(random, 128))
 		b.Run("scan1024rows/"+l.String(), func(b *testing.B) {
 			for b.Loop() {
-				table.scanAtLevel(l, scanned[:], 0, -1, &output)
+				table.Scan(scanned[:], 0, -1, &output)
 			}
 		})
 		b.Run("score128centroids/"+l.String(), func(b *testing.B) {
