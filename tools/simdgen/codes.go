@@ -14,6 +14,7 @@ const (
 	sliceStartOffset, sliceEndOffset, sliceSize = 24, 28, 40
 	entrySize, tagSize                          = 16, 4
 	columnBytes, groupRows, blockGroups         = 16, 4, 4
+	streamCount = 16
 	scaleBits                                   = 13
 	rowOffsetBits, rowMaskShift                 = 16, 28
 )
@@ -93,11 +94,42 @@ func emitListGroups() {
 // blockCursor addresses one column of each of a block's groups.
 type blockCursor [blockGroups]Mem
 
+// streamLayout addresses an array of a simd.groupQueue. Consecutive blocks take one group from each stream in turn.
+type streamLayout struct {
+	// These are the bytes of one stream's elements, and of three.
+	stride, tripleStride reg.Register
+}
+
+func newStreamLayout(elementSize int) streamLayout {
+	layout := streamLayout{loadInteger("blockCount"), GP64()}
+	if factor := elementSize * blockGroups / streamCount; factor > 1 {
+		IMUL3Q(U8(factor), layout.stride, layout.stride)
+	}
+	LEAQ(Mem{Base: layout.stride}.Idx(layout.stride, 2), layout.tripleStride)
+	return layout
+}
+
+// locateBlock returns the elements of the block that starts at first.
+func (l streamLayout) locateBlock(first Mem) blockCursor {
+	return blockCursor{first, first.Idx(l.stride, 1), first.Idx(l.stride, 2), first.Idx(l.tripleStride, 1)}
+}
+
+// advanceBlock moves entry to the next block. queueEnd holds the address after the last entry, and turnBytes the
+// distance from there back to the second entry.
+func (l streamLayout) advanceBlock(entry, queueEnd, turnBytes Mem) {
+	wrapped := GP64()
+	LEAQ(entry.Idx(l.stride, blockGroups), entry.Base)
+	MOVQ(entry.Base, wrapped)
+	SUBQ(turnBytes, wrapped)
+	CMPQ(entry.Base, queueEnd)
+	CMOVQCC(wrapped, entry.Base)
+}
+
 // loadBlockCursor starts at the first column of the groups of entries.
-func loadBlockCursor(entries Mem) (cursor blockCursor) {
+func loadBlockCursor(entries blockCursor) (cursor blockCursor) {
 	for index := range cursor {
 		cursor[index] = Mem{Base: GP64()}
-		MOVQ(entries.Offset(entrySize*index), cursor[index].Base)
+		MOVQ(entries[index], cursor[index].Base)
 	}
 	return cursor
 }
@@ -135,7 +167,7 @@ func (t target) loadColumn(cursor blockCursor, index int) reg.VecVirtual {
 
 // prefetchBlock loads the groups of a block into the second-level cache, which can wait for more lines at once than the
 // first.
-func prefetchBlock(entries Mem, factorsOffset reg.Register) {
+func prefetchBlock(entries blockCursor, factorsOffset reg.Register) {
 	cursor, offset := loadBlockCursor(entries), GP64()
 	XORQ(offset, offset)
 	Label("line")
@@ -169,49 +201,47 @@ func (t target) hoistBroadcast(address Mem) func() reg.VecVirtual {
 // the int32 sums of its 16 rows.
 type sumWordsEmitter func(cursor blockCursor, table Mem, wordCount reg.Register) []reg.VecVirtual
 
-// emitScanCodes emits the loop over the blocks [first, end) of a simd.groupQueue. Each iteration prefetches the block
-// that is lookahead later, if that is below count. A negative block is not scanned.
+// emitScanCodes emits the loop over the blocks of a simd.groupQueue. Each iteration prefetches the block that is
+// lookahead later.
 func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
-	declareFunction("scanCodes"+t.suffix, "func(entries *byte, tags *uint32, first, end, lookahead, count int, "+
+	declareFunction("scanCodes"+t.suffix, "func(entries *byte, tags *uint32, blockCount, lookahead int, "+
 		"table *byte, wordCount int, multiplier, total, cutoff float32, output *float32, rows *uint32) int")
 	constants := GLOBL("scanConstants"+t.suffix, RODATA|NOPTR)
 	for lane := range blockGroups * groupRows {
 		DATA(4*lane, U32(lane%groupRows))
 	}
-	for lane := range blockGroups * groupRows {
-		DATA(64+4*lane, U32(lane/groupRows))
-	}
 	for index, value := range []U32{0xff7fffff, 0x7f7fffff, 1<<rowMaskShift - 1} {
-		DATA(128+4*index, value)
+		DATA(64+4*index, value)
 	}
-	laneRows, laneGroups, lowest := constants, constants.Offset(64), constants.Offset(128)
+	laneRows, lowest := constants, constants.Offset(64)
 	multiplier, cutoff := t.hoistBroadcast(getParameter("multiplier")), t.hoistBroadcast(getParameter("cutoff"))
 	total := t.hoistBroadcast(getParameter("total"))
 	prepare()
 
-	const blockBytes = blockGroups * entrySize
-	entries, outputCount := loadPointer("entries"), GP64()
+	layout, entry, upcoming := newStreamLayout(entrySize), loadPointer("entries"), loadPointer("entries")
+	queueEnd, turnBytes, value := AllocLocal(8), AllocLocal(8), GP64()
+	IMUL3Q(U8(streamCount), layout.stride, value)
+	MOVQ(value, turnBytes)
+	SUBQ(U8(entrySize), turnBytes)
+	ADDQ(entry.Base, value)
+	MOVQ(value, queueEnd)
+	outputCount, remaining, factorsOffset := GP64(), loadInteger("blockCount"), loadInteger("wordCount")
 	XORQ(outputCount, outputCount)
-	for _, name := range []string{"end", "lookahead", "count"} {
-		SHLQ(U8(6), getParameter(name))
-	}
-	block, factorsOffset := loadInteger("first"), loadInteger("wordCount")
-	IMUL3Q(U8(blockBytes), block, block)
+	ADDQ(getParameter("lookahead"), remaining)
 	IMUL3Q(U8(columnBytes), factorsOffset, factorsOffset)
 	Label("block")
-	upcoming := loadInteger("lookahead")
-	ADDQ(block, upcoming)
-	CMPQ(upcoming, getParameter("count"))
-	JGE(LabelRef("scan"))
-	prefetchBlock(entries.Idx(upcoming, 1), factorsOffset)
+	CMPQ(remaining, getParameter("lookahead"))
+	JLE(LabelRef("scan"))
+	prefetchBlock(layout.locateBlock(upcoming), factorsOffset)
+	layout.advanceBlock(upcoming, queueEnd, turnBytes)
 	Label("scan")
-	TESTQ(block, block)
-	JS(LabelRef("nextBlock"))
-	cursor := loadBlockCursor(entries.Idx(block, 1))
+	CMPQ(remaining, getParameter("blockCount"))
+	JG(LabelRef("nextBlock"))
+	entries := layout.locateBlock(entry)
+	cursor := loadBlockCursor(entries)
 	for index, sum := range sumWords(cursor, loadPointer("table"), loadInteger("wordCount")) {
 		bound, factors, next := t.newVector(), t.loadColumn(cursor, index), fmt.Sprint("next", index)
-		terms, margin := t.newVector(), t.newVector()
-		VMOVUPS(entries.Idx(block, 1).Offset(index*t.width), terms)
+		terms, margin := t.loadColumn(entries, index), t.newVector()
 		VPSHUFD(U8(0xff), terms, margin)
 		VPSHUFD(U8(0xaa), terms, bound)
 		VCVTDQ2PS(sum, sum)
@@ -223,13 +253,14 @@ func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
 		VFMADD231PS(factors, sum, bound)
 		selectRows := t.compareBounds(bound, cutoff(), LabelRef(next))
 
-		isValid, tag := t.newVector(), GP64()
-		MOVQ(block, tag)
-		SHRQ(U8(2), tag)
-		ADDQ(getParameter("tags"), tag)
-		rows := t.broadcastLane(Mem{Base: tag})
-		VMOVUPS(laneGroups.Offset(index*t.width), isValid)
-		VPERMPS(rows, isValid, rows)
+		tag := Mem{Base: GP64()}
+		MOVQ(entry.Base, tag.Base)
+		SUBQ(getParameter("entries"), tag.Base)
+		SHRQ(U8(2), tag.Base)
+		ADDQ(getParameter("tags"), tag.Base)
+		Comment("The first element of each lane is a tag.")
+		isValid, rows := t.newVector(), t.loadColumn(newStreamLayout(tagSize).locateBlock(tag), index)
+		VPSHUFD(U8(0), rows, rows)
 		VPSLLVD(laneRows, rows, isValid)
 		VPADDD(laneRows, rows, rows)
 		VANDPS(t.broadcastMemory(lowest.Offset(8)), rows, rows)
@@ -243,10 +274,10 @@ func (t target) emitScanCodes(prepare func(), sumWords sumWordsEmitter) {
 		ADDQ(selected, outputCount)
 		Label(next)
 	}
+	layout.advanceBlock(entry, queueEnd, turnBytes)
 	Label("nextBlock")
-	ADDQ(U8(blockBytes), block)
-	CMPQ(block, getParameter("end"))
-	JL(LabelRef("block"))
+	DECQ(remaining)
+	JNZ(LabelRef("block"))
 	Store(outputCount, ReturnIndex(0))
 	emitReturn()
 }

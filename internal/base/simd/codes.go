@@ -234,7 +234,7 @@ func (t *CodeTable) GetErrorVariance() float32 {
 }
 
 // Scan computes Base + bias - scale * (<s, query> + Margin) for each row of slices[first:], and appends the rows whose
-// bound is at most cutoff to output, in order. A bound is clamped to the finite range, and NaN becomes its lower end.
+// bound is at most cutoff to output, in any order. A bound is clamped to the finite range, and NaN becomes its lower end.
 // first is an index of slices, which has at most MaxSliceCount elements.
 func (t *CodeTable) Scan(slices []CodeSlice, first int, cutoff float32, output *ScanOutput) {
 	t.level.scanCodes(t, slices[first:], uint32(first)<<rowOffsetBits, cutoff, output)

@@ -48,10 +48,10 @@ func maskAtMostAVX512(values *float32, masks *uint64, maskCount int, threshold f
 func listGroupsAVX2(slices *byte, sliceCount int, groupBytes int, firstTag uint32, entries *byte, tags *uint32, minCount int) (listedCount int, groupCount int)
 
 //go:noescape
-func scanCodesAVX2(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+func scanCodesAVX2(entries *byte, tags *uint32, blockCount int, lookahead int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
 
 //go:noescape
-func scanCodesAVX512(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+func scanCodesAVX512(entries *byte, tags *uint32, blockCount int, lookahead int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
 
 //go:noescape
 func transformHadamardAVX2(values *float32, factors *float32, count int)

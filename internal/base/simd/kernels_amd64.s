@@ -1266,9 +1266,9 @@ DATA transposeIndexes<>+0(SB)/8, $0x0d0905010c080400
 DATA transposeIndexes<>+8(SB)/8, $0x0f0b07030e0a0602
 GLOBL transposeIndexes<>(SB), RODATA|NOPTR, $16
 
-// func scanCodesAVX2(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
-// Requires: AVX, AVX2, FMA3, MMX+, POPCNT
-TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-104
+// func scanCodesAVX2(entries *byte, tags *uint32, blockCount int, lookahead int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+// Requires: AVX, AVX2, CMOV, FMA3, MMX+, POPCNT
+TEXT ·scanCodesAVX2(SB), NOSPLIT, $16-88
 	VBROADCASTI128 transposeIndexes<>+0(SB), Y0
 	MOVL           $0x0f0f0f0f, AX
 	VMOVD          AX, X1
@@ -1276,49 +1276,58 @@ TEXT ·scanCodesAVX2(SB), NOSPLIT, $0-104
 	MOVL           $0x01010101, AX
 	VMOVD          AX, X2
 	VPBROADCASTD   X2, Y2
-	MOVQ           entries+0(FP), AX
-	XORQ           CX, CX
-	SHLQ           $0x06, end+24(FP)
-	SHLQ           $0x06, lookahead+32(FP)
-	SHLQ           $0x06, count+40(FP)
-	MOVQ           first+16(FP), DX
-	MOVQ           wordCount+56(FP), BX
-	IMUL3Q         $0x40, DX, DX
-	IMUL3Q         $0x10, BX, BX
+	MOVQ           blockCount+16(FP), AX
+	IMUL3Q         $0x04, AX, AX
+	LEAQ           (AX)(AX*2), CX
+	MOVQ           entries+0(FP), DX
+	MOVQ           entries+0(FP), BX
+	IMUL3Q         $0x10, AX, SI
+	MOVQ           SI, 8(SP)
+	SUBQ           $0x10, 8(SP)
+	ADDQ           DX, SI
+	MOVQ           SI, (SP)
+	MOVQ           blockCount+16(FP), DI
+	MOVQ           wordCount+40(FP), R8
+	XORQ           SI, SI
+	ADDQ           lookahead+24(FP), DI
+	IMUL3Q         $0x10, R8, R8
 
 block:
-	MOVQ lookahead+32(FP), SI
-	ADDQ DX, SI
-	CMPQ SI, count+40(FP)
-	JGE  scan
-	MOVQ (AX)(SI*1), DI
-	MOVQ 16(AX)(SI*1), R8
-	MOVQ 32(AX)(SI*1), R9
-	MOVQ 48(AX)(SI*1), SI
-	XORQ R10, R10
+	CMPQ DI, lookahead+24(FP)
+	JLE  scan
+	MOVQ (BX), R9
+	MOVQ (BX)(AX*1), R10
+	MOVQ (BX)(AX*2), R11
+	MOVQ (BX)(CX*1), R12
+	XORQ R13, R13
 
 line:
-	PREFETCHT1 (DI)(R10*1)
-	PREFETCHT1 (R8)(R10*1)
-	PREFETCHT1 (R9)(R10*1)
-	PREFETCHT1 (SI)(R10*1)
-	ADDQ       $0x40, R10
-	CMPQ       R10, BX
+	PREFETCHT1 (R9)(R13*1)
+	PREFETCHT1 (R10)(R13*1)
+	PREFETCHT1 (R11)(R13*1)
+	PREFETCHT1 (R12)(R13*1)
+	ADDQ       $0x40, R13
+	CMPQ       R13, R8
 	JB         line
-	PREFETCHT1 (DI)(BX*1)
-	PREFETCHT1 (R8)(BX*1)
-	PREFETCHT1 (R9)(BX*1)
-	PREFETCHT1 (SI)(BX*1)
+	PREFETCHT1 (R9)(R8*1)
+	PREFETCHT1 (R10)(R8*1)
+	PREFETCHT1 (R11)(R8*1)
+	PREFETCHT1 (R12)(R8*1)
+	LEAQ       (BX)(AX*4), BX
+	MOVQ       BX, R9
+	SUBQ       8(SP), R9
+	CMPQ       BX, (SP)
+	CMOVQCC    R9, BX
 
 scan:
-	TESTQ  DX, DX
-	JS     nextBlock
-	MOVQ   (AX)(DX*1), SI
-	MOVQ   16(AX)(DX*1), DI
-	MOVQ   32(AX)(DX*1), R8
-	MOVQ   48(AX)(DX*1), R9
-	MOVQ   table+48(FP), R10
-	MOVQ   wordCount+56(FP), R11
+	CMPQ   DI, blockCount+16(FP)
+	JG     nextBlock
+	MOVQ   (DX), R9
+	MOVQ   (DX)(AX*1), R10
+	MOVQ   (DX)(AX*2), R11
+	MOVQ   (DX)(CX*1), R12
+	MOVQ   table+32(FP), R13
+	MOVQ   wordCount+40(FP), R14
 	VXORPS Y3, Y3, Y3
 	VXORPS Y4, Y4, Y4
 
@@ -1327,13 +1336,13 @@ group:
 	VXORPS Y6, Y6, Y6
 
 words:
-	VMOVDQU     (SI), Y7
+	VMOVDQU     (R9), Y7
 	VPSHUFB     Y0, Y7, Y7
-	VMOVDQU     (DI), Y8
+	VMOVDQU     (R10), Y8
 	VPSHUFB     Y0, Y8, Y8
-	VMOVDQU     (R8), Y9
+	VMOVDQU     (R11), Y9
 	VPSHUFB     Y0, Y9, Y9
-	VMOVDQU     (R9), Y10
+	VMOVDQU     (R12), Y10
 	VPSHUFB     Y0, Y10, Y10
 	VPUNPCKLDQ  Y8, Y7, Y11
 	VPUNPCKLDQ  Y10, Y9, Y12
@@ -1341,18 +1350,18 @@ words:
 	VPUNPCKHQDQ Y12, Y11, Y11
 	VPSRLW      $0x04, Y13, Y12
 	VPAND       Y1, Y13, Y13
-	VMOVDQU     (R10), Y14
+	VMOVDQU     (R13), Y14
 	VPSHUFB     Y13, Y14, Y13
 	VPAND       Y1, Y12, Y12
-	VMOVDQU     32(R10), Y14
+	VMOVDQU     32(R13), Y14
 	VPSHUFB     Y12, Y14, Y12
 	VPADDB      Y12, Y13, Y13
 	VPSRLW      $0x04, Y11, Y12
 	VPAND       Y1, Y11, Y11
-	VMOVDQU     64(R10), Y14
+	VMOVDQU     64(R13), Y14
 	VPSHUFB     Y11, Y14, Y11
 	VPAND       Y1, Y12, Y12
-	VMOVDQU     96(R10), Y14
+	VMOVDQU     96(R13), Y14
 	VPSHUFB     Y12, Y14, Y12
 	VPADDB      Y12, Y11, Y11
 	VPUNPCKLBW  Y11, Y13, Y12
@@ -1367,18 +1376,18 @@ words:
 	VPUNPCKHQDQ Y8, Y7, Y7
 	VPSRLW      $0x04, Y9, Y8
 	VPAND       Y1, Y9, Y9
-	VMOVDQU     128(R10), Y10
+	VMOVDQU     128(R13), Y10
 	VPSHUFB     Y9, Y10, Y9
 	VPAND       Y1, Y8, Y8
-	VMOVDQU     160(R10), Y10
+	VMOVDQU     160(R13), Y10
 	VPSHUFB     Y8, Y10, Y8
 	VPADDB      Y8, Y9, Y9
 	VPSRLW      $0x04, Y7, Y8
 	VPAND       Y1, Y7, Y7
-	VMOVDQU     192(R10), Y10
+	VMOVDQU     192(R13), Y10
 	VPSHUFB     Y7, Y10, Y7
 	VPAND       Y1, Y8, Y8
-	VMOVDQU     224(R10), Y10
+	VMOVDQU     224(R13), Y10
 	VPSHUFB     Y8, Y10, Y8
 	VPADDB      Y8, Y7, Y7
 	VPUNPCKLBW  Y7, Y9, Y8
@@ -1387,16 +1396,16 @@ words:
 	VPUNPCKHBW  Y7, Y9, Y7
 	VPMADDUBSW  Y2, Y7, Y7
 	VPADDW      Y7, Y6, Y6
-	ADDQ        $0x20, SI
-	ADDQ        $0x20, DI
-	ADDQ        $0x20, R8
 	ADDQ        $0x20, R9
-	ADDQ        $0x00000100, R10
-	SUBQ        $0x02, R11
+	ADDQ        $0x20, R10
+	ADDQ        $0x20, R11
+	ADDQ        $0x20, R12
+	ADDQ        $0x00000100, R13
+	SUBQ        $0x02, R14
 	JLE         widen
 
 	// The 16-bit sums hold at most 64 words.
-	TESTQ $0x0000003e, R11
+	TESTQ $0x0000003e, R14
 	JNZ   words
 
 widen:
@@ -1408,116 +1417,133 @@ widen:
 	VPADDW       X6, X5, X5
 	VPMOVZXWD    X5, Y5
 	VPADDD       Y5, Y4, Y4
-	TESTQ        R11, R11
+	TESTQ        R14, R14
 	JG           group
 	JZ           factors
-	SUBQ         $0x10, SI
-	SUBQ         $0x10, DI
-	SUBQ         $0x10, R8
 	SUBQ         $0x10, R9
+	SUBQ         $0x10, R10
+	SUBQ         $0x10, R11
+	SUBQ         $0x10, R12
 
 factors:
-	VBROADCASTI128 (SI), Y6
-	VINSERTI128    $0x01, (DI), Y6, Y6
-	VMOVUPS        (AX)(DX*1), Y5
+	VBROADCASTI128 (R9), Y6
+	VINSERTI128    $0x01, (R10), Y6, Y6
+	VBROADCASTI128 (DX), Y5
+	VINSERTI128    $0x01, (DX)(AX*1), Y5, Y5
 	VPSHUFD        $0xff, Y5, Y7
 	VPSHUFD        $0xaa, Y5, Y5
 	VCVTDQ2PS      Y3, Y3
-	VBROADCASTSS   total+68(FP), Y8
+	VBROADCASTSS   total+52(FP), Y8
 	VSUBPS         Y7, Y8, Y7
-	VBROADCASTSS   multiplier+64(FP), Y8
+	VBROADCASTSS   multiplier+48(FP), Y8
 	VFMADD132PS    Y8, Y7, Y3
 	VADDPS         Y6, Y5, Y5
 	VPSLLD         $0x13, Y6, Y6
 	VPSRLD         $0x01, Y6, Y6
 	VFMADD231PS    Y6, Y3, Y5
-	VBROADCASTSS   cutoff+72(FP), Y3
+	VBROADCASTSS   cutoff+56(FP), Y3
 	VCMPPS         $0x1a, Y3, Y5, Y3
 	VTESTPS        Y3, Y3
 	JZ             next0
-	MOVQ           DX, SI
-	SHRQ           $0x02, SI
-	ADDQ           tags+8(FP), SI
-	VBROADCASTI128 (SI), Y7
-	VMOVUPS        scanConstantsAVX2<>+64(SB), Y6
-	VPERMPS        Y7, Y6, Y7
+	MOVQ           DX, R9
+	SUBQ           entries+0(FP), R9
+	SHRQ           $0x02, R9
+	ADDQ           tags+8(FP), R9
+
+	// The first element of each lane is a tag.
+	MOVQ           blockCount+16(FP), R10
+	LEAQ           (R10)(R10*2), R13
+	VBROADCASTI128 (R9), Y7
+	VINSERTI128    $0x01, (R9)(R10*1), Y7, Y7
+	VPSHUFD        $0x00, Y7, Y7
 	VPSLLVD        scanConstantsAVX2<>+0(SB), Y7, Y6
 	VPADDD         scanConstantsAVX2<>+0(SB), Y7, Y7
-	VBROADCASTSS   scanConstantsAVX2<>+136(SB), Y8
+	VBROADCASTSS   scanConstantsAVX2<>+72(SB), Y8
 	VANDPS         Y8, Y7, Y7
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX2<>+128(SB), Y8
+	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y8
 	VMAXPS       Y8, Y5, Y5
-	VBROADCASTSS scanConstantsAVX2<>+132(SB), Y8
+	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y8
 	VMINPS       Y8, Y5, Y5
 	VPAND        Y6, Y3, Y3
-	VMOVMSKPS    Y3, SI
-	LEAQ         laneOrders<>+0(SB), DI
-	VPMOVZXBD    (DI)(SI*8), Y3
+	VMOVMSKPS    Y3, R9
+	LEAQ         laneOrders<>+0(SB), R10
+	VPMOVZXBD    (R10)(R9*8), Y3
 	VPERMPS      Y5, Y3, Y5
 	VPERMPS      Y7, Y3, Y7
-	MOVQ         output+80(FP), DI
-	VMOVUPS      Y5, (DI)(CX*4)
-	MOVQ         rows+88(FP), DI
-	VMOVUPS      Y7, (DI)(CX*4)
-	POPCNTL      SI, SI
-	ADDQ         SI, CX
+	MOVQ         output+64(FP), R10
+	VMOVUPS      Y5, (R10)(SI*4)
+	MOVQ         rows+72(FP), R10
+	VMOVUPS      Y7, (R10)(SI*4)
+	POPCNTL      R9, R9
+	ADDQ         R9, SI
 
 next0:
-	VBROADCASTI128 (R8), Y5
-	VINSERTI128    $0x01, (R9), Y5, Y5
-	VMOVUPS        32(AX)(DX*1), Y3
+	VBROADCASTI128 (R11), Y5
+	VINSERTI128    $0x01, (R12), Y5, Y5
+	VBROADCASTI128 (DX)(AX*2), Y3
+	VINSERTI128    $0x01, (DX)(CX*1), Y3, Y3
 	VPSHUFD        $0xff, Y3, Y6
 	VPSHUFD        $0xaa, Y3, Y3
 	VCVTDQ2PS      Y4, Y4
-	VBROADCASTSS   total+68(FP), Y7
+	VBROADCASTSS   total+52(FP), Y7
 	VSUBPS         Y6, Y7, Y6
-	VBROADCASTSS   multiplier+64(FP), Y7
+	VBROADCASTSS   multiplier+48(FP), Y7
 	VFMADD132PS    Y7, Y6, Y4
 	VADDPS         Y5, Y3, Y3
 	VPSLLD         $0x13, Y5, Y5
 	VPSRLD         $0x01, Y5, Y5
 	VFMADD231PS    Y5, Y4, Y3
-	VBROADCASTSS   cutoff+72(FP), Y4
+	VBROADCASTSS   cutoff+56(FP), Y4
 	VCMPPS         $0x1a, Y4, Y3, Y4
 	VTESTPS        Y4, Y4
 	JZ             next1
-	MOVQ           DX, SI
-	SHRQ           $0x02, SI
-	ADDQ           tags+8(FP), SI
-	VBROADCASTI128 (SI), Y6
-	VMOVUPS        scanConstantsAVX2<>+96(SB), Y5
-	VPERMPS        Y6, Y5, Y6
+	MOVQ           DX, R9
+	SUBQ           entries+0(FP), R9
+	SHRQ           $0x02, R9
+	ADDQ           tags+8(FP), R9
+
+	// The first element of each lane is a tag.
+	MOVQ           blockCount+16(FP), R10
+	LEAQ           (R10)(R10*2), R11
+	VBROADCASTI128 (R9)(R10*2), Y6
+	VINSERTI128    $0x01, (R9)(R11*1), Y6, Y6
+	VPSHUFD        $0x00, Y6, Y6
 	VPSLLVD        scanConstantsAVX2<>+0(SB), Y6, Y5
 	VPADDD         scanConstantsAVX2<>+0(SB), Y6, Y6
-	VBROADCASTSS   scanConstantsAVX2<>+136(SB), Y7
+	VBROADCASTSS   scanConstantsAVX2<>+72(SB), Y7
 	VANDPS         Y7, Y6, Y6
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX2<>+128(SB), Y7
+	VBROADCASTSS scanConstantsAVX2<>+64(SB), Y7
 	VMAXPS       Y7, Y3, Y3
-	VBROADCASTSS scanConstantsAVX2<>+132(SB), Y7
+	VBROADCASTSS scanConstantsAVX2<>+68(SB), Y7
 	VMINPS       Y7, Y3, Y3
 	VPAND        Y5, Y4, Y4
-	VMOVMSKPS    Y4, SI
-	LEAQ         laneOrders<>+0(SB), DI
-	VPMOVZXBD    (DI)(SI*8), Y4
+	VMOVMSKPS    Y4, R9
+	LEAQ         laneOrders<>+0(SB), R10
+	VPMOVZXBD    (R10)(R9*8), Y4
 	VPERMPS      Y3, Y4, Y3
 	VPERMPS      Y6, Y4, Y6
-	MOVQ         output+80(FP), DI
-	VMOVUPS      Y3, (DI)(CX*4)
-	MOVQ         rows+88(FP), DI
-	VMOVUPS      Y6, (DI)(CX*4)
-	POPCNTL      SI, SI
-	ADDQ         SI, CX
+	MOVQ         output+64(FP), R10
+	VMOVUPS      Y3, (R10)(SI*4)
+	MOVQ         rows+72(FP), R10
+	VMOVUPS      Y6, (R10)(SI*4)
+	POPCNTL      R9, R9
+	ADDQ         R9, SI
 
 next1:
+	LEAQ    (DX)(AX*4), DX
+	MOVQ    DX, R9
+	SUBQ    8(SP), R9
+	CMPQ    DX, (SP)
+	CMOVQCC R9, DX
+
 nextBlock:
-	ADDQ $0x40, DX
-	CMPQ DX, end+24(FP)
-	JL   block
-	MOVQ CX, ret+96(FP)
+	DECQ DI
+	JNZ  block
+	MOVQ SI, ret+80(FP)
 	VZEROUPPER
 	RET
 
@@ -1537,26 +1563,10 @@ DATA scanConstantsAVX2<>+48(SB)/4, $0x00000000
 DATA scanConstantsAVX2<>+52(SB)/4, $0x00000001
 DATA scanConstantsAVX2<>+56(SB)/4, $0x00000002
 DATA scanConstantsAVX2<>+60(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+64(SB)/4, $0x00000000
-DATA scanConstantsAVX2<>+68(SB)/4, $0x00000000
-DATA scanConstantsAVX2<>+72(SB)/4, $0x00000000
-DATA scanConstantsAVX2<>+76(SB)/4, $0x00000000
-DATA scanConstantsAVX2<>+80(SB)/4, $0x00000001
-DATA scanConstantsAVX2<>+84(SB)/4, $0x00000001
-DATA scanConstantsAVX2<>+88(SB)/4, $0x00000001
-DATA scanConstantsAVX2<>+92(SB)/4, $0x00000001
-DATA scanConstantsAVX2<>+96(SB)/4, $0x00000002
-DATA scanConstantsAVX2<>+100(SB)/4, $0x00000002
-DATA scanConstantsAVX2<>+104(SB)/4, $0x00000002
-DATA scanConstantsAVX2<>+108(SB)/4, $0x00000002
-DATA scanConstantsAVX2<>+112(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+116(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+120(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+124(SB)/4, $0x00000003
-DATA scanConstantsAVX2<>+128(SB)/4, $0xff7fffff
-DATA scanConstantsAVX2<>+132(SB)/4, $0x7f7fffff
-DATA scanConstantsAVX2<>+136(SB)/4, $0x0fffffff
-GLOBL scanConstantsAVX2<>(SB), RODATA|NOPTR, $140
+DATA scanConstantsAVX2<>+64(SB)/4, $0xff7fffff
+DATA scanConstantsAVX2<>+68(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX2<>+72(SB)/4, $0x0fffffff
+GLOBL scanConstantsAVX2<>(SB), RODATA|NOPTR, $76
 
 DATA laneOrders<>+0(SB)/8, $0x0000000000000000
 DATA laneOrders<>+8(SB)/8, $0x0000000000000000
@@ -1816,12 +1826,12 @@ DATA laneOrders<>+2032(SB)/8, $0x0007060504030201
 DATA laneOrders<>+2040(SB)/8, $0x0706050403020100
 GLOBL laneOrders<>(SB), RODATA|NOPTR, $2048
 
-// func scanCodesAVX512(entries *byte, tags *uint32, first int, end int, lookahead int, count int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, MMX+, POPCNT
-TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-104
-	VBROADCASTSS multiplier+64(FP), Z0
-	VBROADCASTSS cutoff+72(FP), Z1
-	VBROADCASTSS total+68(FP), Z2
+// func scanCodesAVX512(entries *byte, tags *uint32, blockCount int, lookahead int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, CMOV, MMX+, POPCNT
+TEXT ·scanCodesAVX512(SB), NOSPLIT, $16-88
+	VBROADCASTSS multiplier+48(FP), Z0
+	VBROADCASTSS cutoff+56(FP), Z1
+	VBROADCASTSS total+52(FP), Z2
 	MOVL         $0x0f0f0f0f, AX
 	VMOVD        AX, X3
 	VPBROADCASTD X3, Z3
@@ -1831,134 +1841,146 @@ TEXT ·scanCodesAVX512(SB), NOSPLIT, $0-104
 	MOVL         $0x01010101, AX
 	VMOVD        AX, X5
 	VPBROADCASTD X5, Z5
-	MOVQ         entries+0(FP), AX
-	XORQ         CX, CX
-	SHLQ         $0x06, end+24(FP)
-	SHLQ         $0x06, lookahead+32(FP)
-	SHLQ         $0x06, count+40(FP)
-	MOVQ         first+16(FP), DX
-	MOVQ         wordCount+56(FP), BX
-	IMUL3Q       $0x40, DX, DX
-	IMUL3Q       $0x10, BX, BX
+	MOVQ         blockCount+16(FP), AX
+	IMUL3Q       $0x04, AX, AX
+	LEAQ         (AX)(AX*2), CX
+	MOVQ         entries+0(FP), DX
+	MOVQ         entries+0(FP), BX
+	IMUL3Q       $0x10, AX, SI
+	MOVQ         SI, 8(SP)
+	SUBQ         $0x10, 8(SP)
+	ADDQ         DX, SI
+	MOVQ         SI, (SP)
+	MOVQ         blockCount+16(FP), DI
+	MOVQ         wordCount+40(FP), R8
+	XORQ         SI, SI
+	ADDQ         lookahead+24(FP), DI
+	IMUL3Q       $0x10, R8, R8
 
 block:
-	MOVQ lookahead+32(FP), SI
-	ADDQ DX, SI
-	CMPQ SI, count+40(FP)
-	JGE  scan
-	MOVQ (AX)(SI*1), DI
-	MOVQ 16(AX)(SI*1), R8
-	MOVQ 32(AX)(SI*1), R9
-	MOVQ 48(AX)(SI*1), SI
-	XORQ R10, R10
+	CMPQ DI, lookahead+24(FP)
+	JLE  scan
+	MOVQ (BX), R9
+	MOVQ (BX)(AX*1), R10
+	MOVQ (BX)(AX*2), R11
+	MOVQ (BX)(CX*1), R12
+	XORQ R13, R13
 
 line:
-	PREFETCHT1 (DI)(R10*1)
-	PREFETCHT1 (R8)(R10*1)
-	PREFETCHT1 (R9)(R10*1)
-	PREFETCHT1 (SI)(R10*1)
-	ADDQ       $0x40, R10
-	CMPQ       R10, BX
+	PREFETCHT1 (R9)(R13*1)
+	PREFETCHT1 (R10)(R13*1)
+	PREFETCHT1 (R11)(R13*1)
+	PREFETCHT1 (R12)(R13*1)
+	ADDQ       $0x40, R13
+	CMPQ       R13, R8
 	JB         line
-	PREFETCHT1 (DI)(BX*1)
-	PREFETCHT1 (R8)(BX*1)
-	PREFETCHT1 (R9)(BX*1)
-	PREFETCHT1 (SI)(BX*1)
+	PREFETCHT1 (R9)(R8*1)
+	PREFETCHT1 (R10)(R8*1)
+	PREFETCHT1 (R11)(R8*1)
+	PREFETCHT1 (R12)(R8*1)
+	LEAQ       (BX)(AX*4), BX
+	MOVQ       BX, R9
+	SUBQ       8(SP), R9
+	CMPQ       BX, (SP)
+	CMOVQCC    R9, BX
 
 scan:
-	TESTQ  DX, DX
-	JS     nextBlock
-	MOVQ   (AX)(DX*1), SI
-	MOVQ   16(AX)(DX*1), DI
-	MOVQ   32(AX)(DX*1), R8
-	MOVQ   48(AX)(DX*1), R9
-	MOVQ   table+48(FP), R10
-	MOVQ   wordCount+56(FP), R11
+	CMPQ   DI, blockCount+16(FP)
+	JG     nextBlock
+	MOVQ   (DX), R9
+	MOVQ   (DX)(AX*1), R10
+	MOVQ   (DX)(AX*2), R11
+	MOVQ   (DX)(CX*1), R12
+	MOVQ   table+32(FP), R13
+	MOVQ   wordCount+40(FP), R14
 	VXORPS Z6, Z6, Z6
 
 	// Two columns of two groups take one insertion.
-	SUBQ $0x04, R11
+	SUBQ $0x04, R14
 	JL   rest
 
 words:
-	VBROADCASTI64X4 (SI), Z7
-	VINSERTI64X4    $0x01, (DI), Z7, Z7
-	VBROADCASTI64X4 (R8), Z8
-	VINSERTI64X4    $0x01, (R9), Z8, Z8
+	VBROADCASTI64X4 (R9), Z7
+	VINSERTI64X4    $0x01, (R10), Z7, Z7
+	VBROADCASTI64X4 (R11), Z8
+	VINSERTI64X4    $0x01, (R12), Z8, Z8
 	VSHUFI32X4      $0x88, Z8, Z7, Z9
 	VPSRLD          $0x04, Z9, Z10
 	VPTERNLOGD      $0xea, Z4, Z3, Z9
 	VPTERNLOGD      $0xea, Z4, Z3, Z10
-	VPERMB          (R10), Z9, Z9
-	VPERMB          64(R10), Z10, Z10
+	VPERMB          (R13), Z9, Z9
+	VPERMB          64(R13), Z10, Z10
 	VPADDB          Z9, Z10, Z9
 	VPDPBUSD        Z5, Z9, Z6
 	VSHUFI32X4      $0xdd, Z8, Z7, Z7
 	VPSRLD          $0x04, Z7, Z8
 	VPTERNLOGD      $0xea, Z4, Z3, Z7
 	VPTERNLOGD      $0xea, Z4, Z3, Z8
-	VPERMB          128(R10), Z7, Z7
-	VPERMB          192(R10), Z8, Z8
+	VPERMB          128(R13), Z7, Z7
+	VPERMB          192(R13), Z8, Z8
 	VPADDB          Z7, Z8, Z7
 	VPDPBUSD        Z5, Z7, Z6
-	VBROADCASTI64X4 32(SI), Z7
-	VINSERTI64X4    $0x01, 32(DI), Z7, Z7
-	VBROADCASTI64X4 32(R8), Z8
-	VINSERTI64X4    $0x01, 32(R9), Z8, Z8
+	VBROADCASTI64X4 32(R9), Z7
+	VINSERTI64X4    $0x01, 32(R10), Z7, Z7
+	VBROADCASTI64X4 32(R11), Z8
+	VINSERTI64X4    $0x01, 32(R12), Z8, Z8
 	VSHUFI32X4      $0x88, Z8, Z7, Z9
 	VPSRLD          $0x04, Z9, Z10
 	VPTERNLOGD      $0xea, Z4, Z3, Z9
 	VPTERNLOGD      $0xea, Z4, Z3, Z10
-	VPERMB          256(R10), Z9, Z9
-	VPERMB          320(R10), Z10, Z10
+	VPERMB          256(R13), Z9, Z9
+	VPERMB          320(R13), Z10, Z10
 	VPADDB          Z9, Z10, Z9
 	VPDPBUSD        Z5, Z9, Z6
 	VSHUFI32X4      $0xdd, Z8, Z7, Z7
 	VPSRLD          $0x04, Z7, Z8
 	VPTERNLOGD      $0xea, Z4, Z3, Z7
 	VPTERNLOGD      $0xea, Z4, Z3, Z8
-	VPERMB          384(R10), Z7, Z7
-	VPERMB          448(R10), Z8, Z8
+	VPERMB          384(R13), Z7, Z7
+	VPERMB          448(R13), Z8, Z8
 	VPADDB          Z7, Z8, Z7
 	VPDPBUSD        Z5, Z7, Z6
-	ADDQ            $0x40, SI
-	ADDQ            $0x40, DI
-	ADDQ            $0x40, R8
 	ADDQ            $0x40, R9
-	ADDQ            $0x00000200, R10
-	SUBQ            $0x04, R11
+	ADDQ            $0x40, R10
+	ADDQ            $0x40, R11
+	ADDQ            $0x40, R12
+	ADDQ            $0x00000200, R13
+	SUBQ            $0x04, R14
 	JGE             words
 
 rest:
-	ADDQ $0x04, R11
+	ADDQ $0x04, R14
 	JZ   factors
 
 word:
-	VBROADCASTI32X4 (SI), Z7
-	VINSERTI32X4    $0x01, (DI), Z7, Z7
-	VINSERTI32X4    $0x02, (R8), Z7, Z7
-	VINSERTI32X4    $0x03, (R9), Z7, Z7
+	VBROADCASTI32X4 (R9), Z7
+	VINSERTI32X4    $0x01, (R10), Z7, Z7
+	VINSERTI32X4    $0x02, (R11), Z7, Z7
+	VINSERTI32X4    $0x03, (R12), Z7, Z7
 	VPSRLD          $0x04, Z7, Z8
 	VPTERNLOGD      $0xea, Z4, Z3, Z7
 	VPTERNLOGD      $0xea, Z4, Z3, Z8
-	VPERMB          (R10), Z7, Z7
-	VPERMB          64(R10), Z8, Z8
+	VPERMB          (R13), Z7, Z7
+	VPERMB          64(R13), Z8, Z8
 	VPADDB          Z7, Z8, Z7
 	VPDPBUSD        Z5, Z7, Z6
-	ADDQ            $0x10, SI
-	ADDQ            $0x10, DI
-	ADDQ            $0x10, R8
 	ADDQ            $0x10, R9
-	ADDQ            $0x00000080, R10
-	DECQ            R11
+	ADDQ            $0x10, R10
+	ADDQ            $0x10, R11
+	ADDQ            $0x10, R12
+	ADDQ            $0x00000080, R13
+	DECQ            R14
 	JNZ             word
 
 factors:
-	VBROADCASTI32X4 (SI), Z8
-	VINSERTI32X4    $0x01, (DI), Z8, Z8
-	VINSERTI32X4    $0x02, (R8), Z8, Z8
-	VINSERTI32X4    $0x03, (R9), Z8, Z8
-	VMOVUPS         (AX)(DX*1), Z7
+	VBROADCASTI32X4 (R9), Z8
+	VINSERTI32X4    $0x01, (R10), Z8, Z8
+	VINSERTI32X4    $0x02, (R11), Z8, Z8
+	VINSERTI32X4    $0x03, (R12), Z8, Z8
+	VBROADCASTI32X4 (DX), Z7
+	VINSERTI32X4    $0x01, (DX)(AX*1), Z7, Z7
+	VINSERTI32X4    $0x02, (DX)(AX*2), Z7, Z7
+	VINSERTI32X4    $0x03, (DX)(CX*1), Z7, Z7
 	VPSHUFD         $0xff, Z7, Z9
 	VPSHUFD         $0xaa, Z7, Z7
 	VCVTDQ2PS       Z6, Z6
@@ -1971,40 +1993,52 @@ factors:
 	VCMPPS          $0x1a, Z1, Z7, K1
 	KORTESTW        K1, K1
 	JZ              next0
-	MOVQ            DX, SI
-	SHRQ            $0x02, SI
-	ADDQ            tags+8(FP), SI
-	VBROADCASTI32X4 (SI), Z8
-	VMOVUPS         scanConstantsAVX512<>+64(SB), Z6
-	VPERMPS         Z8, Z6, Z8
+	MOVQ            DX, R9
+	SUBQ            entries+0(FP), R9
+	SHRQ            $0x02, R9
+	ADDQ            tags+8(FP), R9
+
+	// The first element of each lane is a tag.
+	MOVQ            blockCount+16(FP), R10
+	LEAQ            (R10)(R10*2), R11
+	VBROADCASTI32X4 (R9), Z8
+	VINSERTI32X4    $0x01, (R9)(R10*1), Z8, Z8
+	VINSERTI32X4    $0x02, (R9)(R10*2), Z8, Z8
+	VINSERTI32X4    $0x03, (R9)(R11*1), Z8, Z8
+	VPSHUFD         $0x00, Z8, Z8
 	VPSLLVD         scanConstantsAVX512<>+0(SB), Z8, Z6
 	VPADDD          scanConstantsAVX512<>+0(SB), Z8, Z8
-	VBROADCASTSS    scanConstantsAVX512<>+136(SB), Z9
+	VBROADCASTSS    scanConstantsAVX512<>+72(SB), Z9
 	VANDPS          Z9, Z8, Z8
 
 	// NaN becomes the lowest value.
-	VBROADCASTSS scanConstantsAVX512<>+128(SB), Z9
+	VBROADCASTSS scanConstantsAVX512<>+64(SB), Z9
 	VMAXPS       Z9, Z7, Z7
-	VBROADCASTSS scanConstantsAVX512<>+132(SB), Z9
+	VBROADCASTSS scanConstantsAVX512<>+68(SB), Z9
 	VMINPS       Z9, Z7, Z7
 	VPMOVD2M     Z6, K2
 	KANDW        K2, K1, K1
-	KMOVW        K1, SI
+	KMOVW        K1, R9
 	VCOMPRESSPS  Z7, K1, Z7
 	VCOMPRESSPS  Z8, K1, Z8
-	MOVQ         output+80(FP), DI
-	VMOVUPS      Z7, (DI)(CX*4)
-	MOVQ         rows+88(FP), DI
-	VMOVUPS      Z8, (DI)(CX*4)
-	POPCNTL      SI, SI
-	ADDQ         SI, CX
+	MOVQ         output+64(FP), R10
+	VMOVUPS      Z7, (R10)(SI*4)
+	MOVQ         rows+72(FP), R10
+	VMOVUPS      Z8, (R10)(SI*4)
+	POPCNTL      R9, R9
+	ADDQ         R9, SI
 
 next0:
+	LEAQ    (DX)(AX*4), DX
+	MOVQ    DX, R9
+	SUBQ    8(SP), R9
+	CMPQ    DX, (SP)
+	CMOVQCC R9, DX
+
 nextBlock:
-	ADDQ $0x40, DX
-	CMPQ DX, end+24(FP)
-	JL   block
-	MOVQ CX, ret+96(FP)
+	DECQ DI
+	JNZ  block
+	MOVQ SI, ret+80(FP)
 	VZEROUPPER
 	RET
 
@@ -2024,26 +2058,10 @@ DATA scanConstantsAVX512<>+48(SB)/4, $0x00000000
 DATA scanConstantsAVX512<>+52(SB)/4, $0x00000001
 DATA scanConstantsAVX512<>+56(SB)/4, $0x00000002
 DATA scanConstantsAVX512<>+60(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+64(SB)/4, $0x00000000
-DATA scanConstantsAVX512<>+68(SB)/4, $0x00000000
-DATA scanConstantsAVX512<>+72(SB)/4, $0x00000000
-DATA scanConstantsAVX512<>+76(SB)/4, $0x00000000
-DATA scanConstantsAVX512<>+80(SB)/4, $0x00000001
-DATA scanConstantsAVX512<>+84(SB)/4, $0x00000001
-DATA scanConstantsAVX512<>+88(SB)/4, $0x00000001
-DATA scanConstantsAVX512<>+92(SB)/4, $0x00000001
-DATA scanConstantsAVX512<>+96(SB)/4, $0x00000002
-DATA scanConstantsAVX512<>+100(SB)/4, $0x00000002
-DATA scanConstantsAVX512<>+104(SB)/4, $0x00000002
-DATA scanConstantsAVX512<>+108(SB)/4, $0x00000002
-DATA scanConstantsAVX512<>+112(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+116(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+120(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+124(SB)/4, $0x00000003
-DATA scanConstantsAVX512<>+128(SB)/4, $0xff7fffff
-DATA scanConstantsAVX512<>+132(SB)/4, $0x7f7fffff
-DATA scanConstantsAVX512<>+136(SB)/4, $0x0fffffff
-GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $140
+DATA scanConstantsAVX512<>+64(SB)/4, $0xff7fffff
+DATA scanConstantsAVX512<>+68(SB)/4, $0x7f7fffff
+DATA scanConstantsAVX512<>+72(SB)/4, $0x0fffffff
+GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $76
 
 // func transformHadamardAVX2(values *float32, factors *float32, count int)
 // Requires: AVX

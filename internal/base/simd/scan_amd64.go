@@ -9,12 +9,15 @@ import (
 const (
 	// blockGroups is the number of groups that a kernel scans at once. They can be from different slices.
 	blockGroups = 4
+	// The queue is divided into streamCount equal parts, which a kernel scans in turn. The hardware prefetcher then
+	// follows that many pages at once.
+	streamCount = 16
 	// prefetchBytes is how far the prefetch of Scan runs ahead.
-	prefetchBytes = 8192
-	// A kernel starts when the queue has minQueuedGroups. That exceeds the prefetch distance for one code word.
-	minQueuedGroups = 384
-	// The last slice can take the queue beyond minQueuedGroups, and listGroupsAVX2 writes up to 7 more entries.
-	maxQueuedGroups = minQueuedGroups + MaxSliceRows/GroupRows + 8
+	prefetchBytes = 5120
+	// A kernel starts when the queue has minQueuedGroups.
+	minQueuedGroups = 1024
+	// The last slice can take the queue beyond minQueuedGroups, and the kernels access a few entries after its end.
+	maxQueuedGroups = minQueuedGroups + MaxSliceRows/GroupRows + 2*streamCount
 )
 
 // groupQueue has the groups of some slices, so that a kernel has no branch at the end of a slice, and few unused lanes
@@ -46,26 +49,19 @@ func (l level) scanCodes(table *CodeTable, slices []CodeSlice, firstTag uint32, 
 	}
 	queue, groupBytes := output.queue, 4*GroupRows*(table.wordCount+1)
 	lookahead := prefetchBytes/(blockGroups*groupBytes) + 1
-	// The first blocks are prefetched before any is scanned.
-	firstBlock, groupCount := -lookahead, 0
-	for rest := slices; len(rest) > 0; firstBlock = 0 {
-		listedCount, addedCount := listGroupsAVX2((*byte)(unsafe.Pointer(&rest[0])), len(rest), groupBytes, firstTag,
-			(*byte)(unsafe.Pointer(&queue.entries[groupCount])), &queue.tags[groupCount], minQueuedGroups-groupCount)
-		rest, firstTag, groupCount = rest[listedCount:], firstTag+uint32(listedCount)<<rowOffsetBits, groupCount+addedCount
-		endBlock := groupCount/blockGroups - lookahead
-		if len(rest) == 0 {
-			for ; groupCount%blockGroups != 0; groupCount++ {
-				queue.entries[groupCount], queue.tags[groupCount] = queue.entries[groupCount-1], 0
-			}
-			endBlock = groupCount / blockGroups
+	for rest := slices; len(rest) > 0; {
+		listedCount, groupCount := listGroupsAVX2((*byte)(unsafe.Pointer(&rest[0])), len(rest), groupBytes, firstTag,
+			(*byte)(unsafe.Pointer(&queue.entries)), &queue.tags[0], minQueuedGroups)
+		rest, firstTag = rest[listedCount:], firstTag+uint32(listedCount)<<rowOffsetBits
+		for ; groupCount%streamCount != 0; groupCount++ {
+			queue.entries[groupCount], queue.tags[groupCount] = queue.entries[groupCount-1], 0
 		}
-		scannedCount, start := endBlock*blockGroups, len(output.Bounds)
-		output.reserveRows(scannedCount * GroupRows)
-		output.Bounds = output.Bounds[:start+kernel((*byte)(unsafe.Pointer(&queue.entries)), &queue.tags[0], firstBlock,
-			endBlock, lookahead, groupCount/blockGroups, &table.entries[0], table.wordCount, -2*table.step, table.total,
-			cutoff, &output.Bounds[:start+1][start], &output.rows[start])]
-		copy(queue.entries[:], queue.entries[scannedCount:groupCount])
-		groupCount = copy(queue.tags[:], queue.tags[scannedCount:groupCount])
+		output.reserveRows(groupCount * GroupRows)
+		start := len(output.Bounds)
+		passedCount := kernel((*byte)(unsafe.Pointer(&queue.entries)), &queue.tags[0], groupCount/blockGroups, lookahead,
+			&table.entries[0], table.wordCount, -2*table.step, table.total, cutoff,
+			&output.Bounds[:start+1][start], &output.rows[start])
+		output.Bounds = output.Bounds[:start+passedCount]
 	}
 	runtime.KeepAlive(slices)
 }

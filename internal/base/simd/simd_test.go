@@ -2,6 +2,7 @@ package simd
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -148,6 +149,17 @@ func generateSlice(random *rand.Rand, query []float32, base float32) (slice Code
 	return slice, expected
 }
 
+// collectBounds returns the bounds of output by their slice's index and their position.
+func collectBounds(t *testing.T, output *ScanOutput, scanned []CodeSlice) map[[2]uint32]float32 {
+	bounds := map[[2]uint32]float32{}
+	for index, bound := range output.Bounds {
+		slice, position := output.LocateRow(scanned, index)
+		bounds[[2]uint32{slice, position}] = bound
+	}
+	require.Len(t, bounds, len(output.Bounds), "a row is repeated")
+	return bounds
+}
+
 func TestScanCodesEstimatesSignedSums(t *testing.T) {
 	require.EqualValues(t, 40, unsafe.Sizeof(CodeSlice{}))
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
@@ -170,34 +182,26 @@ func TestScanCodesEstimatesSignedSums(t *testing.T) {
 			}
 			var all, portable, passed ScanOutput
 			table.Scan(scanned, 0, math.MaxFloat32, &all)
-			require.Len(t, all.Bounds, len(expected))
 			portableTable.Scan(scanned, 0, math.MaxFloat32, &portable)
-			require.Equal(t, portable.rows[:len(expected)], all.rows[:len(expected)])
-			cutoff, passedCount := all.Bounds[random.IntN(len(expected))], 0
+			bounds, portableBounds := collectBounds(t, &all, scanned), collectBounds(t, &portable, scanned)
+			require.Len(t, bounds, len(expected))
+			cutoff, rowIndex := all.Bounds[random.IntN(len(expected))], 0
+			for index := range scanned {
+				for position := scanned[index].start; position < scanned[index].end; position++ {
+					row := [2]uint32{uint32(index), position}
+					require.InDelta(t, portableBounds[row], bounds[row], 1e-4*float64(wordCount))
+					maxError := 10*math.Sqrt(float64(table.GetErrorVariance())) + 0.01*math.Abs(expected[rowIndex])
+					require.InDelta(t, expected[rowIndex], bounds[row], maxError)
+					rowIndex++
+				}
+			}
 			for first := 0; first < len(scanned); first += 3 {
 				table.Scan(scanned[:min(first+3, len(scanned))], first, cutoff, &passed)
 			}
-			for index, bound := range all.Bounds {
-				require.InDelta(t, portable.Bounds[index], bound, 1e-4*float64(wordCount))
-				require.InDelta(
-					t,
-					expected[index],
-					bound,
-					10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]),
-				)
-				if bound <= cutoff {
-					require.Equal(t, bound, passed.Bounds[passedCount])
-					require.Equal(t, all.rows[index], passed.rows[passedCount])
-					passedCount++
-				}
-			}
-			require.Len(t, passed.Bounds, passedCount)
-			slice, position := all.LocateRow(scanned, len(expected)-1)
-			require.EqualValues(t, len(scanned)-1, slice)
-			require.Equal(t, scanned[slice].end-1, position)
+			maps.DeleteFunc(bounds, func(_ [2]uint32, bound float32) bool { return bound > cutoff })
+			require.Equal(t, bounds, collectBounds(t, &passed, scanned))
 			all.RetainAtMost(cutoff)
-			require.Equal(t, passed.Bounds, all.Bounds)
-			require.Equal(t, passed.rows[:passedCount], all.rows[:passedCount])
+			require.Equal(t, bounds, collectBounds(t, &all, scanned))
 		}
 	})
 }
