@@ -14,7 +14,7 @@ const (
 	sliceStartOffset, sliceEndOffset, sliceSize = 24, 28, 40
 	entrySize, tagSize                          = 16, 4
 	columnBytes, groupRows, blockGroups         = 16, 4, 4
-	streamCount = 16
+	streamCount                                 = 16
 	scaleBits                                   = 13
 	rowOffsetBits, rowMaskShift                 = 16, 28
 )

@@ -130,7 +130,15 @@ func emitPrefetch() {
 
 func emitPrefetchElements() {
 	declareFunction("prefetchElements", "func(data *byte, size int, indexes *uint32, count int)")
-	data, size, indexes, remaining := loadPointer("data"), loadInteger("size"), loadPointer("indexes"), loadInteger("count")
+	data, size, indexes, remaining := loadPointer(
+		"data",
+	), loadInteger(
+		"size",
+	), loadPointer(
+		"indexes",
+	), loadInteger(
+		"count",
+	)
 	Label("element")
 	offset := GP64()
 	MOVL(indexes, offset.As32())

@@ -261,7 +261,9 @@ func scanCodesPortable(table *CodeTable, slices []CodeSlice, firstTag uint32, cu
 				bound = -math.MaxFloat32
 			}
 			if bound = min(bound, math.MaxFloat32); !(bound > cutoff) {
-				output.rows[len(output.Bounds)] = firstTag + uint32(index)<<rowOffsetBits + position - slice.start&^(GroupRows-1)
+				output.rows[len(output.Bounds)] = firstTag + uint32(
+					index,
+				)<<rowOffsetBits + position - slice.start&^(GroupRows-1)
 				output.Bounds = append(output.Bounds, bound)
 			}
 		}

@@ -58,9 +58,19 @@ func (l level) scanCodes(table *CodeTable, slices []CodeSlice, firstTag uint32, 
 		}
 		output.reserveRows(groupCount * GroupRows)
 		start := len(output.Bounds)
-		passedCount := kernel((*byte)(unsafe.Pointer(&queue.entries)), &queue.tags[0], groupCount/blockGroups, lookahead,
-			&table.entries[0], table.wordCount, -2*table.step, table.total, cutoff,
-			&output.Bounds[:start+1][start], &output.rows[start])
+		passedCount := kernel(
+			(*byte)(unsafe.Pointer(&queue.entries)),
+			&queue.tags[0],
+			groupCount/blockGroups,
+			lookahead,
+			&table.entries[0],
+			table.wordCount,
+			-2*table.step,
+			table.total,
+			cutoff,
+			&output.Bounds[:start+1][start],
+			&output.rows[start],
+		)
 		output.Bounds = output.Bounds[:start+passedCount]
 	}
 	runtime.KeepAlive(slices)
