@@ -572,9 +572,12 @@ func (x *NodeReport) GetMemoryUsedBytes() uint64 {
 
 // The reads and writes that a proxy has admitted since its start.
 type RequestCounts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TotalCount    uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
-	FailureCount  uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TotalCount   uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	FailureCount uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The calls of its successful reads, by the query node's address. A failure is a call whose answer was not used. An
+	// entry starts at 0 again after its node has been absent.
+	CallCounts    map[string]*RequestCounts `protobuf:"bytes,3,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +624,13 @@ func (x *RequestCounts) GetFailureCount() uint64 {
 		return x.FailureCount
 	}
 	return 0
+}
+
+func (x *RequestCounts) GetCallCounts() map[string]*RequestCounts {
+	if x != nil {
+		return x.CallCounts
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2504,11 +2514,16 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
-	"\r_bucket_errorJ\x04\b\f\x10\r\"U\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\"\xf1\x01\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +
-	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\"\x99\x04\n" +
+	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12E\n" +
+	"\vcall_counts\x18\x03 \x03(\v2$.segue.RequestCounts.CallCountsEntryR\n" +
+	"callCounts\x1aS\n" +
+	"\x0fCallCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\x99\x04\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -2724,7 +2739,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(*VersionRange)(nil),            // 1: segue.VersionRange
@@ -2759,98 +2774,101 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 30: segue.NodeRegistration.ReadVersionsEntry
 	nil,                             // 31: segue.NodeRegistration.WriteVersionsEntry
 	nil,                             // 32: segue.NodeReport.FilterUsesEntry
-	nil,                             // 33: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 34: segue.Routing.AliasesEntry
-	nil,                             // 35: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 36: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 37: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 38: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 39: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 40: segue.GraceTimes.CollectionsEntry
-	nil,                             // 41: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 42: segue.LogReport
-	(*RecallAudit)(nil),             // 43: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 44: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 45: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 46: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 47: segue.CollectionRecord
-	(*Manifest)(nil),                // 48: segue.Manifest
-	(*PathStep)(nil),                // 49: segue.PathStep
-	(*Schema)(nil),                  // 50: segue.Schema
-	(*Segment)(nil),                 // 51: segue.Segment
-	(*Shard)(nil),                   // 52: segue.Shard
-	(Metric)(0),                     // 53: segue.Metric
+	nil,                             // 33: segue.RequestCounts.CallCountsEntry
+	nil,                             // 34: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 35: segue.Routing.AliasesEntry
+	nil,                             // 36: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 37: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 38: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 39: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 40: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 41: segue.GraceTimes.CollectionsEntry
+	nil,                             // 42: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 43: segue.LogReport
+	(*RecallAudit)(nil),             // 44: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 45: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 46: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 47: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 48: segue.CollectionRecord
+	(*Manifest)(nil),                // 49: segue.Manifest
+	(*PathStep)(nil),                // 50: segue.PathStep
+	(*Schema)(nil),                  // 51: segue.Schema
+	(*Segment)(nil),                 // 52: segue.Segment
+	(*Shard)(nil),                   // 53: segue.Shard
+	(Metric)(0),                     // 54: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	30, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
 	31, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	5,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	42, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	43, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	32, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	28, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	43, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	44, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	44, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	45, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
 	4,  // 9: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	33, // 10: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	45, // 11: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	46, // 12: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	7,  // 13: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	10, // 14: segue.NodeDirective.routing:type_name -> segue.Routing
-	44, // 15: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	47, // 16: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	48, // 17: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	8,  // 18: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	9,  // 19: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 20: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	49, // 21: segue.FilterUse.path:type_name -> segue.PathStep
-	11, // 22: segue.Routing.collections:type_name -> segue.CollectionRoute
-	34, // 23: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	35, // 24: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	47, // 25: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	12, // 26: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	50, // 27: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	36, // 28: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	37, // 29: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	38, // 30: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	51, // 31: segue.CollectionState.segments:type_name -> segue.Segment
-	28, // 32: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	29, // 33: segue.Assignment.drains:type_name -> segue.DrainRecord
-	39, // 34: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	40, // 35: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	41, // 36: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	52, // 37: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 38: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 39: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 40: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	8,  // 41: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	53, // 42: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	27, // 43: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 44: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	13, // 45: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	15, // 46: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	16, // 47: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	17, // 48: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	18, // 49: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	20, // 50: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	22, // 51: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	22, // 52: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	22, // 53: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	6,  // 54: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	14, // 55: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	19, // 56: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	19, // 57: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	19, // 58: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	19, // 59: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	21, // 60: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	23, // 61: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	23, // 62: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	23, // 63: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	54, // [54:64] is the sub-list for method output_type
-	44, // [44:54] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	33, // 10: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	34, // 11: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	46, // 12: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	47, // 13: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	7,  // 14: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	10, // 15: segue.NodeDirective.routing:type_name -> segue.Routing
+	45, // 16: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	48, // 17: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	49, // 18: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	8,  // 19: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	9,  // 20: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 21: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	50, // 22: segue.FilterUse.path:type_name -> segue.PathStep
+	11, // 23: segue.Routing.collections:type_name -> segue.CollectionRoute
+	35, // 24: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	36, // 25: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	48, // 26: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	12, // 27: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	51, // 28: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	37, // 29: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	38, // 30: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	39, // 31: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	52, // 32: segue.CollectionState.segments:type_name -> segue.Segment
+	28, // 33: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	29, // 34: segue.Assignment.drains:type_name -> segue.DrainRecord
+	40, // 35: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	41, // 36: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	42, // 37: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	53, // 38: segue.ShardAssignment.shard:type_name -> segue.Shard
+	2,  // 39: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	1,  // 40: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	1,  // 41: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	8,  // 42: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	4,  // 43: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	54, // 44: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	27, // 45: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	3,  // 46: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	13, // 47: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	15, // 48: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	16, // 49: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	17, // 50: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	18, // 51: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	20, // 52: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	22, // 53: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	22, // 54: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	22, // 55: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	6,  // 56: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	14, // 57: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	19, // 58: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	19, // 59: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	19, // 60: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	19, // 61: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	21, // 62: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	23, // 63: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	23, // 64: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	23, // 65: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	56, // [56:66] is the sub-list for method output_type
+	46, // [46:56] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2872,7 +2890,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

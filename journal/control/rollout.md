@@ -35,3 +35,17 @@ servers, on a busy host:
 
 The tests kill `seguectl` in the middle of an upgrade and of a rollback of 12 nodes, under writes and strong searches, none of which may fail. In one run, the repeated
 command took 4.3 s and 2.5 s through a shell script, and 8.4 s and 7.0 s through a real kube-apiserver, where each proxy has a drain delay of 2 s.
+
+## A canary that the proxies avoid
+
+**Problem.** An independent tester (a model) rolled out builds whose query nodes fail every search, or take 1.5 s for each. Failover and hedges hid the canary, so the clients saw nothing for 30 s.
+The other nodes restarted within a second, and the command exited with 0 during a total outage. The halts had been tested only with fakes.
+
+| Option | Result |
+| --- | --- |
+| Drain the canary's peers, so that it answers alone | The limits would work, by failing the clients' searches. |
+| The canary's share of its shards' reads | A healthy node gets almost none at a low rate, or if another node holds more of the shards. |
+| **The proxies count each node's calls whose answer they did not use** | Chosen. The counts are part of a message that an older leader passes on unchanged. |
+
+The two builds now halt after the canaries, with 56 of 61 and 14 of 14 calls unused, and no failed client call. Counts and gets worked in the first, so the limit is 75% instead of the first guess of 90%.
+The last wave is observed for 10 s as well, so that `finalize` does not follow an outage. A build that answers wrongly without an error is still noticed only through its recall.

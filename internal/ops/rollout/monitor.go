@@ -14,6 +14,8 @@ const (
 	// minFailureCount and minAuditCount keep one request on a nearly idle cluster from halting a rollout.
 	minFailureCount = 5
 	minAuditCount   = 20
+	// maxUnusedCallFraction leaves room for a node on a slower machine, which loses most hedged calls.
+	maxUnusedCallFraction = 0.75
 )
 
 // Limits halt a rollout. A zero field disables its check.
@@ -26,10 +28,17 @@ type Limits struct {
 	MinRecall float64
 }
 
+type outcomeCounts struct{ requestCount, failureCount uint64 }
+
+func (c *outcomeCounts) addIncrease(previous, current *seguepb.RequestCounts) {
+	c.requestCount += current.GetTotalCount() - min(previous.GetTotalCount(), current.GetTotalCount())
+	c.failureCount += current.GetFailureCount() - min(previous.GetFailureCount(), current.GetFailureCount())
+}
+
 type sample struct {
-	time                       time.Time
-	requestCount, failureCount uint64
-	searchP99                  time.Duration
+	outcomeCounts
+	time      time.Time
+	searchP99 time.Duration
 }
 
 type monitor struct {
@@ -38,6 +47,22 @@ type monitor struct {
 	samples   []sample
 	// counts holds the latest counts of each proxy, by incarnation.
 	counts map[uint64]*seguepb.RequestCounts
+	// callCounts has the calls of all proxies since it was last cleared, by the query node's address.
+	callCounts map[string]outcomeCounts
+}
+
+// checkCalls returns ErrHalted if the proxies have used few answers of one of nodes. The clients notice nothing of
+// such a node while another replica answers in its place.
+func (m *monitor) checkCalls(nodes []Node) error {
+	for _, node := range nodes {
+		calls := m.callCounts[node.Status.GetRegistration().GetAddress()]
+		if m.limits.MaxFailureFraction > 0 && calls.failureCount >= minFailureCount &&
+			float64(calls.failureCount) > maxUnusedCallFraction*float64(calls.requestCount) {
+			return fmt.Errorf("%w: %d of the %d reads of %s failed, or were answered first by another replica",
+				ErrHalted, calls.failureCount, calls.requestCount, node.ID)
+		}
+	}
+	return nil
 }
 
 // checkStatus adds a sample, and returns ErrHalted if a limit is exceeded.
@@ -75,7 +100,7 @@ func (m *monitor) checkStatus(status *seguepb.ClusterStatus, now time.Time) erro
 
 func (m *monitor) addSample(status *seguepb.ClusterStatus, now time.Time) {
 	if m.counts == nil {
-		m.counts, m.startTime = map[uint64]*seguepb.RequestCounts{}, now
+		m.counts, m.callCounts, m.startTime = map[uint64]*seguepb.RequestCounts{}, map[string]outcomeCounts{}, now
 	}
 	added := sample{
 		time:      now,
@@ -89,8 +114,12 @@ func (m *monitor) addSample(status *seguepb.ClusterStatus, now time.Time) {
 		}
 		// The first counts of a process may be much older than the window.
 		if previous != nil {
-			added.requestCount += current.GetTotalCount() - previous.GetTotalCount()
-			added.failureCount += current.GetFailureCount() - min(previous.GetFailureCount(), current.GetFailureCount())
+			added.addIncrease(previous, current)
+			for address, calls := range current.GetCallCounts() {
+				sum := m.callCounts[address]
+				sum.addIncrease(previous.GetCallCounts()[address], calls)
+				m.callCounts[address] = sum
+			}
 		}
 		m.counts[incarnation] = current
 	}

@@ -27,8 +27,11 @@ func (r *rollout) restartAll(ctx context.Context) (err error) {
 	}
 	r.reportStage(StageDraining)
 	steps := []step{r.restartOldNodes, r.retireNodes, r.checkReplicated}
-	if r.options.CanaryDuration > 0 {
-		steps = slices.Insert(steps, 0, r.restartCanaries, r.newCanaryObserver())
+	if duration := r.options.CanaryDuration; duration > 0 {
+		if len(selectNodes(r.nodes, Restart)) > 0 {
+			steps = slices.Insert(steps, 0, r.restartCanaries, r.newObserver(duration))
+		}
+		steps = append(steps, r.newObserver(min(duration, monitorWindow)))
 	}
 	for _, next := range steps {
 		if err := r.repeatStep(ctx, next); err != nil {
@@ -113,20 +116,27 @@ func (r *rollout) restartCanaries(ctx context.Context, nodes []Node, status *seg
 	return r.drainNextNodes(ctx, canaries, blocker)
 }
 
-// newCanaryObserver returns a step that ends when the new nodes have been ready for CanaryDuration without a break.
-func (r *rollout) newCanaryObserver() step {
+// newObserver returns a step that ends when the new nodes have been ready for duration without a break.
+func (r *rollout) newObserver(duration time.Duration) step {
 	var startTime time.Time
 	return func(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
 		if blocker, _ := r.checkNewNodesReady(ctx, nodes, status); blocker != "" {
 			startTime = time.Time{}
 			return blocker, nil
 		}
-		startTime = cmp.Or(startTime, time.Now())
-		remaining := r.options.CanaryDuration - time.Since(startTime)
-		if remaining <= 0 || len(selectNodes(nodes, Restart)) == 0 {
-			return "", nil
+		if startTime.IsZero() {
+			startTime = time.Now()
+			clear(r.monitor.callCounts)
 		}
-		return fmt.Sprintf("the first nodes of each role are observed for %s more", remaining.Round(time.Second)), nil
+		switch remaining := duration - time.Since(startTime); {
+		case remaining > 0:
+			return fmt.Sprintf("the restarted nodes are observed for %s more", remaining.Round(time.Second)), nil
+		case duration < monitorWindow:
+			// The first calls of a node are slow.
+			return "", nil
+		default:
+			return "", r.monitor.checkCalls(selectNodes(nodes, Keep))
+		}
 	}
 }
 

@@ -23,18 +23,25 @@ type fakeCluster struct {
 	restartTimes map[string]time.Time
 	// onRestart changes the cluster after a node has stopped.
 	onRestart func(id string)
+	// onStatus changes the cluster before each status.
+	onStatus func()
 }
 
 func newFakeCluster() *fakeCluster {
 	c := &fakeCluster{
 		status:       &seguepb.ClusterStatus{Gate: "open", WriteGeneration: 1, Serving: true},
-		restartTimes: map[string]time.Time{}, onRestart: func(string) {},
+		restartTimes: map[string]time.Time{}, onRestart: func(string) {}, onStatus: func() {},
 	}
 	for _, role := range []string{"proxy", "query"} {
 		for number := range 3 {
 			c.status.Nodes = append(c.status.Nodes, &seguepb.NodeStatus{
-				Ready:        true,
-				Registration: &seguepb.NodeRegistration{Id: fmt.Sprint(role, number), Role: role, Generation: 1},
+				Ready: true,
+				Registration: &seguepb.NodeRegistration{
+					Id:         fmt.Sprint(role, number),
+					Address:    fmt.Sprint(role, number),
+					Role:       role,
+					Generation: 1,
+				},
 			})
 		}
 	}
@@ -42,6 +49,7 @@ func newFakeCluster() *fakeCluster {
 }
 
 func (c *fakeCluster) GetStatus(context.Context) (*seguepb.ClusterStatus, error) {
+	c.onStatus()
 	if index := slices.IndexFunc(c.status.Nodes, (*seguepb.NodeStatus).GetDrainRequested); index >= 0 {
 		c.status.Nodes[index].DrainPermitted = true
 	}
@@ -111,7 +119,7 @@ func (c *fakeCluster) runUpgrade(t *testing.T, until Stage) error {
 		Until:          until,
 		CanaryDuration: time.Minute,
 		StartTimeout:   time.Minute,
-		Limits:         Limits{MinRecall: 0.9},
+		Limits:         Limits{MinRecall: 0.9, MaxFailureFraction: 0.01},
 	})
 }
 
@@ -123,6 +131,44 @@ func TestOneNodeOfEachRoleRestartsACanaryDurationBeforeTheOthers(t *testing.T) {
 		for _, id := range []string{"proxy1", "proxy2", "query1", "query2"} {
 			require.GreaterOrEqual(t, c.restartTimes[id].Sub(c.restartTimes["query0"]), time.Minute, id)
 		}
+		require.Equal(t, "open", c.status.GetGate())
+	})
+}
+
+func TestCanaryWhoseReadsOtherReplicasAnswerHaltsTheRollout(t *testing.T) {
+	for unusedCount, expectedRestartCount := range map[uint64]int{10: 2, 6: 6} {
+		synctest.Test(t, func(t *testing.T) {
+			c, canaryCalls, oldCalls := newFakeCluster(), &seguepb.RequestCounts{}, &seguepb.RequestCounts{}
+			c.status.Nodes[0].RequestCounts = &seguepb.RequestCounts{
+				CallCounts: map[string]*seguepb.RequestCounts{"query0": canaryCalls, "query1": oldCalls},
+			}
+			c.onStatus = func() {
+				canaryCalls.TotalCount, canaryCalls.FailureCount = canaryCalls.TotalCount+10, canaryCalls.FailureCount+unusedCount
+				if c.restartTimes["query1"].IsZero() {
+					oldCalls.TotalCount, oldCalls.FailureCount = oldCalls.TotalCount+10, oldCalls.FailureCount+10
+				}
+			}
+			err := c.runUpgrade(t, StageRestarted)
+			require.Len(t, c.restartTimes, expectedRestartCount)
+			if expectedRestartCount == 2 {
+				require.ErrorContains(t, err, "reads of query0 failed")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestFailuresAfterTheLastRestartHaltBeforeTheGateCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, counts := newFakeCluster(), &seguepb.RequestCounts{}
+		c.status.Nodes[0].RequestCounts = counts
+		c.onStatus = func() {
+			if len(c.restartTimes) == 6 && time.Since(c.restartTimes["query2"]) > 5*time.Second {
+				counts.TotalCount, counts.FailureCount = counts.TotalCount+1, counts.FailureCount+1
+			}
+		}
+		require.ErrorIs(t, c.runUpgrade(t, StageFinalized), ErrHalted)
 		require.Equal(t, "open", c.status.GetGate())
 	})
 }

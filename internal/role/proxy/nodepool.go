@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/transport/framed"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
@@ -86,6 +87,20 @@ func (p *nodePool) listDisconnectedAddresses() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return addresses
+}
+
+// getCallCounts returns the value of RequestCounts.call_counts.
+func (p *nodePool) getCallCounts() map[string]*seguepb.RequestCounts {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	counts := make(map[string]*seguepb.RequestCounts, len(p.entries))
+	for address, entry := range p.entries {
+		unusedCount := entry.node.unusedCallCount.Load()
+		counts[address] = &seguepb.RequestCounts{
+			TotalCount: entry.node.usedCallCount.Load() + unusedCount, FailureCount: unusedCount,
+		}
+	}
+	return counts
 }
 
 func (p *nodePool) sweepNodes() {

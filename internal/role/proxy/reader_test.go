@@ -124,6 +124,11 @@ func TestSilentNodeFailsNoReadAndIsNoLongerChosen(t *testing.T) {
 	}
 	assert.Positive(t, nodes[0].requestCount.Load())
 	assert.Less(t, nodes[0].requestCount.Load(), int64(60))
+	counts := r.router.nodes.getCallCounts()
+	silent, healthy := counts[nodes[0].address], counts[nodes[1].address]
+	assert.Positive(t, silent.GetFailureCount())
+	assert.Equal(t, silent.GetTotalCount(), silent.GetFailureCount())
+	assert.EqualValues(t, 300, healthy.GetTotalCount()-healthy.GetFailureCount())
 }
 
 func TestReadInProgressSurvivesAKilledNodeThroughAFallback(t *testing.T) {
