@@ -48,6 +48,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The messages of a search in the proxy](search/search-messages.md)
 - [One stopping rule](search/stopping-rule.md)
 - [Two-level ranking and training](search/two-level-ranking.md)
+- [Searches during a reassignment](search/two-codebooks.md)
 
 ## The log and stored data
 

@@ -23,6 +23,6 @@ corrupts files still commits no compaction. The check of each row's size was not
 | Item | State |
 | --- | --- |
 | Reloads after a lost machine fail searches. | [BUG-602](bug-602-group-without-a-serving-node.md) was one cause. Concurrent loads still have no limit. The fault run was not repeated. |
-| A new codebook fails searches. | Not run. Until a shard is reassigned, each search probes two codebooks, which needs spare cores. |
+| A new codebook fails searches. | Reproduced and [fixed](../search/two-codebooks.md) later. |
 | `shop` collapses. | Reproduced: see [BUG-319](bug-319-saturated-host.md). |
 | A permit overloads the remaining replica. The duplicate of a paused node starts. | See [their own file](bug-320-permit-and-duplicate.md). |

@@ -110,6 +110,14 @@ func (e *evidence) linkEvidence() {
 	e.listSlots, e.distinctListCount = slots, distinctCount
 }
 
+// getRank returns the number of lists before the middle of the list of row.
+func (p *plan) getRank(row *evidenceRow) float32 {
+	if row.Rank > 0 {
+		return float32(row.Rank) - 0.5
+	}
+	return p.estimateListRank(row.List)
+}
+
 // measureProgress follows linkEvidence.
 func (s *Searcher) measureProgress(p *plan) progress {
 	rows := p.bestKeys
@@ -120,11 +128,7 @@ func (s *Searcher) measureProgress(p *plan) progress {
 	lastScore := last.distance - p.roundingError + rankOffsets[last.list]
 	for index, key := range rows {
 		row := p.getBestRow(index)
-		if row.Rank > 0 {
-			rankSum += float32(row.Rank) - 0.5
-		} else {
-			rankSum += p.estimateListRank(row.List)
-		}
+		rankSum += p.getRank(row)
 		gapSum += lastScore - (row.Base + rankOffsets[row.List])
 		spreadSum += p.slope * (p.evidenceLimit - max(getKeyScore(key), lowestBound))
 	}

@@ -61,12 +61,21 @@ func (s *Searcher) getGrowth(p *plan) float32 {
 
 // widenPlans raises the target count of each plan that needs another round, and reports whether it raised any.
 func (s *Searcher) widenPlans() (isWidened bool) {
+	leader, leaderGrowth := s.findLeadingPlan(), float32(0)
+	if leader != nil {
+		leaderGrowth = s.getGrowth(leader)
+	}
 	for index := range s.plans {
-		p := &s.plans[index]
-		if len(p.sources) == 0 || p.probedCount >= p.codebook.ListCount() || p.isExtended {
+		p, growth := &s.plans[index], leaderGrowth
+		switch {
+		case !p.canWiden():
 			continue
+		case leader == nil:
+			growth = s.getGrowth(p)
+		case p != leader:
+			growth = p.computeFollowerGrowth(leader, leaderGrowth)
 		}
-		p.setTargetCount(s.getGrowth(p) * float32(p.probedCount))
+		p.setTargetCount(growth * float32(p.probedCount))
 		if p.targetCount <= p.probedCount && s.query.Effort == ReferenceEffort {
 			minCount := minReferenceRows * s.query.HashFraction * float32(p.codebook.ListCount()) / p.totalRowCount
 			p.targetCount, p.isExtended = p.limitCount(max(referenceGrowth*float32(p.probedCount), minCount)), true

@@ -1,0 +1,27 @@
+# Searches during a reassignment
+
+**Problem.** The first full run of `retrain` failed 308,270 searches. On a 32-core AMD EPYC without AVX-512, the query nodes took 3,084 µs per search during the reassignment, against 1,230 after it.
+The host was saturated, so the throttle slowed the reassignment, which then lasted 200 s.
+
+**Wrong guess.** [BUG-320](../bugs/bug-320-overloads.md) assumed that two codebooks must cost twice the lists, and so need spare cores. But the rows are divided between them, and so are the codes.
+A profile showed another cause. Each codebook's plan ran the stopping rule on its own 32 best rows. In a plan with 5% of the rows, those are the search's best 640, so that plan
+went far beyond its ranked lists: `extendProbes` took 359 µs instead of 61, and the scan 534 instead of 307.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Reassign one shard at a time | Not built. It spares a shared host, but overloads the machines of that shard. |
+| Keep the old merged index until the shard is reassigned | Not built. Its rows would have to be matched across lists, and new rows need the second plan anyway. |
+| **The plan with the nearest evidence runs the rule. The other covers the same multiple of its calibrated count.** | Chosen. It goes further only if its rows that are as near come from late lists, which is how a drifted codebook shows. |
+
+## Result
+
+`retrain --rows 3000000 --shards 3 --replicas 1 --query-nodes 3 --proxies 1 --search-rate 1000 --write-rate 4000`, one run each with one seed, on a saturated Xeon. Query node CPU µs per search:
+
+| | Baseline | Reassignment | After it | Recall in the reassignment |
+| --- | --- | --- | --- | --- |
+| Before | 822 | 1,705 | 837 | 0.983 |
+| After | 815 | 1,099 | 809 | 0.983 |
+
+About 100 of the remaining 290 µs rank the lists of the old codebook on each of three nodes, because a proxy sends those of the active one only. The rest, which we did not divide, includes the loads, the rebuilt merged indexes and the new classes' first seconds at the default effort.
