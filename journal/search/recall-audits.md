@@ -109,7 +109,8 @@ Twice the evidence delays a true refutation by only a quarter, because all furth
 In that trace, a new class kept effort 8 for 3 s, although the 100 audits that ended it cost under 2 CPU seconds. With a budget of 1/8, each second of audits buys 8 s of searches at 2.6 times their later cost.
 A class without any decision now gets 1/2 for its first 512 audits at a proxy. In `TestFirstProofTakesFewSearchesAndItsBudgetEnds`, 160 audits then take under 1,500 searches, against 5,120 by the former budget.
 
-Rejected: to keep the effort across a new codebook. A proof on a collection's first thousand rows would then hold for its first hundred million.
+That still left 2 s at 2.5 times the load after each new codebook, in a small `retrain`. On a host that is sized for effort 5, they are its worst window. We first rejected keeping the efforts, because a proof on a collection's
+first thousand rows would then hold for its first hundred million. A class now outlasts a codebook whose list count is between the same powers of two. The audits continue, as under drift. The gain was not timed by itself.
 
 ## The resulting rules
 

@@ -77,7 +77,7 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		r, collection := newAuditedReader(t, mock)
 		search := &read{reader: r, readPlan: planSearch(collection, makeSearch(0, 10, 3))}
 		search.admittedRoute = r.router.table.Load().byID[1]
-		classID := search.computeClassID(1, 9)
+		classID := search.computeClassID(1, collection.GetCollection().GetCodebooks()[0])
 		r.auditor.applyCalibration(&seguepb.EffortCalibration{
 			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: test.effort, IsSettled: test.isSettled}},
 		}, readClock())

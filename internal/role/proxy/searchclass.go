@@ -10,14 +10,16 @@ import (
 	"github.com/segue-db/segue/internal/search/recall"
 )
 
-// computeClassID returns RecallAudit.class_id. The searches of one class have the same collection, codebook, metric and
-// filter structure, and about the same limit, nprobe and lengths of value lists.
-func (p *readPlan) computeClassID(collectionID, codebookID uint64) uint64 {
+// computeClassID returns RecallAudit.class_id. The searches of one class have the same collection, field, metric and
+// filter structure, and about the same limit, nprobe, lengths of value lists and number of lists. So a retraining for
+// drift keeps the efforts, and one after a fourfold growth does not.
+func (p *readPlan) computeClassID(collectionID uint64, codebook *seguepb.CodebookReference) uint64 {
 	var hasRange uint64
 	if p.search.MaxDistance != nil {
 		hasRange = 1
 	}
-	return hashWords(collectionID, codebookID, uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter),
+	return hashWords(collectionID, uint64(codebook.GetFieldId()), uint64(bits.Len32(codebook.GetListCount())),
+		uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter),
 		hasRange, uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
 }
 
