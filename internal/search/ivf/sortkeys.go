@@ -1,6 +1,10 @@
 package ivf
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/segue-db/segue/internal/base/simd"
+)
 
 // maxInsertionLength is the largest bucket that an insertion sort finishes.
 const maxInsertionLength = 16
@@ -9,6 +13,8 @@ const maxInsertionLength = 16
 // the keys by their scores first.
 type keySorter struct {
 	scratch []uint64
+	// buckets is parallel to scratch.
+	buckets []uint32
 	// offsets has an element for each bucket.
 	offsets []uint32
 }
@@ -18,25 +24,41 @@ func (s *keySorter) sortKeys(keys []uint64) {
 		slices.Sort(keys)
 		return
 	}
-	low, high := keys[0]>>32, keys[0]>>32
+	lowKey, highKey := keys[0], keys[0]
 	for _, key := range keys {
-		low, high = min(low, key>>32), max(high, key>>32)
+		lowKey, highKey = min(lowKey, key), max(highKey, key)
 	}
-	// Most scores are near the highest, so the buckets outnumber the keys.
-	bucketCount := uint64(2 * len(keys))
-	scale := (bucketCount<<32 - 1) / (high - low + 1)
-	s.scratch, s.offsets = append(s.scratch[:0], keys...), resize(s.offsets, int(bucketCount))
-	offsets := s.offsets
+	low := getKeyScore(lowKey)
+	scale := 1 / (getKeyScore(highKey) - low)
+	if !simd.IsFinite(scale) || scale == 0 {
+		slices.Sort(keys)
+		return
+	}
+	bucketCount := 2 * len(keys)
+	s.scratch, s.buckets, s.offsets = append(
+		s.scratch[:0],
+		keys...), resize(
+		s.buckets,
+		len(keys),
+	), resize(
+		s.offsets,
+		bucketCount,
+	)
+	buckets, offsets := s.buckets, s.offsets
 	clear(offsets)
-	for _, key := range keys {
-		offsets[(key>>32-low)*scale>>32]++
+	for index, key := range keys {
+		// The number of lists below a score grows about as the fourth power of its distance from the lowest.
+		fraction := (getKeyScore(key) - low) * scale
+		fraction *= fraction
+		buckets[index] = min(uint32(fraction*fraction*float32(bucketCount)), uint32(bucketCount-1))
+		offsets[buckets[index]]++
 	}
 	var total, maxLength uint32
 	for bucket, length := range offsets {
 		offsets[bucket], total, maxLength = total, total+length, max(maxLength, length)
 	}
-	for _, key := range s.scratch {
-		offset := &offsets[(key>>32-low)*scale>>32]
+	for index, key := range s.scratch {
+		offset := &offsets[buckets[index]]
 		keys[*offset] = key
 		*offset++
 	}

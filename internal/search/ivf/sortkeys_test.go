@@ -41,7 +41,7 @@ func TestSortKeysEqualsAComparisonSort(t *testing.T) {
 func BenchmarkSortKeys(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, keyCount := range []int{36, 140, 1100} {
-		source := makeScoreKeys(1000*keyCount, func() float32 { return 100 - 5*float32(random.ExpFloat64()) })
+		source := makeScoreKeys(1000*keyCount, func() float32 { return 10 - 5*float32(random.ExpFloat64()) })
 		for name, sort := range map[string]func([]uint64){"comparison": slices.Sort[[]uint64], "buckets": new(keySorter).sortKeys} {
 			b.Run(fmt.Sprintf("%s/%d", name, keyCount), func(b *testing.B) {
 				keys := make([]uint64, keyCount)
