@@ -49,6 +49,32 @@ func TestInlineWorkerDetachesAndFillsTheFreeSlotsAfterOneSlice(t *testing.T) {
 	}
 }
 
+func TestInlineWorkerKeepsTheLastTasksOfABatch(t *testing.T) {
+	for _, testCase := range []struct {
+		taskCount, collectionCount int
+		cost, expectedDetachTime   time.Duration
+	}{
+		{10, 1, 200 * time.Microsecond, 0},
+		{30, 1, 200 * time.Microsecond, timeSlice},
+		{10, 2, 200 * time.Microsecond, timeSlice},
+		{8, 1, 500 * time.Microsecond, maxInlineSlice},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := New(t.Context(), 4)
+			var tasks sync.WaitGroup
+			for index := range testCase.taskCount {
+				tasks.Add(1)
+				task := &Task{CollectionID: uint64(index % testCase.collectionCount)}
+				submitTask(node, task, testCase.cost, func(bool) { tasks.Done() })
+			}
+			var detachTime time.Duration
+			node.NewWorker(func() { detachTime = node.ReadClock() }).RunInline(0)
+			tasks.Wait()
+			assert.Equal(t, testCase.expectedDetachTime, detachTime, "%+v", testCase)
+		})
+	}
+}
+
 func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
 	for name, heavy := range map[string]Task{
 		"scans of another collection":    {CollectionID: 1, Class: Scan},

@@ -9,6 +9,10 @@ import (
 // offers its own to other tasks.
 const timeSlice = time.Millisecond
 
+// An inline worker keeps a batch for up to maxInlineSlice while at most maxInlineWaitingCount tasks wait. Waking other
+// threads for so few costs about as much as running them (journal/search/request-cost.md).
+const maxInlineSlice, maxInlineWaitingCount = 3 * timeSlice, 8
+
 // Worker runs tasks on one goroutine, which holds a slot except while its task is suspended.
 type Worker struct {
 	scheduler *Scheduler
@@ -53,7 +57,7 @@ func (w *Worker) runTasks(task *Task, now time.Duration) {
 			w.scheduler.transferSlot(task)
 			return
 		}
-		if now-w.sliceStart >= timeSlice || task.Class == Scan && w.detach != nil {
+		if w.hasSliceEnded(now, now) || task.Class == Scan && w.detach != nil {
 			now = w.endSlice()
 		}
 		task.worker, w.chargeStart = w, now
@@ -65,6 +69,21 @@ func (w *Worker) runTasks(task *Task, now time.Duration) {
 		now = w.scheduler.ReadClock()
 		task = w.finishTask(now)
 	}
+}
+
+// hasSliceEnded extends the slice of an inline worker for the last tasks of a batch, unless the current task, which has
+// run since taskStart, is long or another collection has a task.
+func (w *Worker) hasSliceEnded(taskStart, now time.Duration) bool {
+	switch elapsed := now - w.sliceStart; {
+	case elapsed < timeSlice:
+		return false
+	case w.detach == nil || elapsed >= maxInlineSlice || now-taskStart >= timeSlice:
+		return true
+	}
+	s := w.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.collections) > 1 || s.collections[0].taskCount-s.runningCount > maxInlineWaitingCount
 }
 
 // finishTask returns the next task, or releases the slot and returns nil.
@@ -103,7 +122,7 @@ func (t *Task) GetSuspendedTime() time.Duration { return t.suspendedTime }
 func (t *Task) Yield() (now time.Duration) {
 	w, s := t.worker, t.worker.scheduler
 	now = s.ReadClock()
-	if now-w.sliceStart < timeSlice {
+	if !w.hasSliceEnded(w.chargeStart, now) {
 		return now
 	}
 	usedTime := now - w.chargeStart
