@@ -30,6 +30,18 @@ func (r *fieldReader) readField() bool {
 	if len(r.rest) == 0 || r.err != nil {
 		return false
 	}
+	// Most fields have a tag of one byte, followed by a value or a length of one byte.
+	if rest := r.rest; len(rest) >= 2 && rest[0]|rest[1] < 0x80 && rest[0] >= 1<<3 {
+		tag, value := uint64(rest[0]), int(rest[1])
+		switch {
+		case tag&7 == varintType:
+			r.tag, r.value, r.encoded, r.rest = tag, uint64(value), rest[:2], rest[2:]
+			return true
+		case tag&7 == bytesType && 2+value <= len(rest):
+			r.tag, r.payload, r.encoded, r.rest = tag, rest[2:2+value:2+value], rest[:2+value], rest[2+value:]
+			return true
+		}
+	}
 	number, wireType, tagLength := protowire.ConsumeTag(r.rest)
 	if !r.checkLength(tagLength) {
 		return false

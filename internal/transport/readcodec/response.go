@@ -60,15 +60,15 @@ func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {
 	return appendBytesField(buffer, 5, data.Nulls)
 }
 
-// FindRequestID returns the request_id of an encoded response.
+// FindRequestID returns the request_id of an encoded response, which has at most one.
 func FindRequestID(encoded []byte) (requestID uint64, err error) {
 	r := fieldReader{rest: encoded}
 	for r.readField() {
 		if r.tag == 1<<3|varintType {
-			requestID = r.value
+			return r.value, nil
 		}
 	}
-	return requestID, r.err
+	return 0, r.err
 }
 
 // ReadLeadingRequestID returns the request_id with which Response.AppendBinary begins, from a prefix of its output.
