@@ -24,6 +24,8 @@ type SearchCaller interface {
 	// GetDeadline returns the zero time if there is none.
 	GetDeadline() time.Time
 	GetContext() context.Context
+	// IsCanceled is cheaper than the error of GetContext, and ignores the deadline.
+	IsCanceled() bool
 	// FinishSearch is called once, and followed by Flush unless StartSearch itself calls it. Several responses may be
 	// finished first, to share a packet.
 	FinishSearch(result SearchResult, err error)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -12,15 +13,19 @@ const (
 	// merged on a goroutine.
 	maxInlineQueryCount    = 4
 	maxInlineResponseBytes = 256 << 10
+	// A search whose calls have taken maxInlineDuration continues on a goroutine, which notices a cancellation at once.
+	maxInlineDuration = 250 * time.Millisecond
 )
 
 // inlineSearch is the part of a read that has no goroutine. The thread that has read the request starts the calls,
-// and the one that reads the last response answers the client. After a failed or slow call, the read continues
-// on a goroutine, like any other.
+// and the one that reads the last response answers the client. The runQueue continues it after a wait for
+// its turn or for a timer.
 type inlineSearch struct {
 	// loop is nil for any other read.
 	loop   *slotLoop
 	caller milvusapi.SearchCaller
+	// firstCallTime is 0 until the search has its turn.
+	firstCallTime time.Duration
 	// The loop's mutex guards these. waitingPosition is 1 more than the index in slotLoop.waiting, or 0.
 	wakeTime        time.Duration
 	waitingPosition int
@@ -43,41 +48,60 @@ func (b backend) StartSearch(
 	switch isWaiting, err := r.enterQueue(); {
 	case err != nil:
 		r.finishSearch(err)
-	case isWaiting:
-		go r.startCallsInTurn()
-	default:
+	case !isWaiting:
+		// The caller of StartSearch flushes.
 		r.startInlineCalls()
 	}
 	return true
 }
 
-func (r *read) startCallsInTurn() {
-	if err := r.waitForTurn(r.caller.GetContext()); err != nil {
-		r.finishSearch(err).Flush()
-	} else {
-		r.startInlineCalls()
+// continueInline runs an inline search until it must wait, without blocking. The caller must own r. It returns the
+// SearchCaller that must be flushed, or nil.
+func (r *read) continueInline() milvusapi.SearchCaller {
+	if r.firstCallTime != 0 {
+		return r.advanceSearch()
 	}
+	if r.caller.IsCanceled() {
+		return r.finishSearch(context.Canceled)
+	}
+	if err := r.acceptTurn(r.ticket.state); err != nil {
+		return r.finishSearch(err)
+	}
+	return r.startInlineCalls()
 }
 
-func (r *read) startInlineCalls() {
+func (r *read) startInlineCalls() milvusapi.SearchCaller {
 	r.prepareCalls(context.Background())
-	wakeTime, err := r.dispatchCalls(readClock())
-	if err != nil {
-		r.finishSearch(err).Flush()
-	} else if !r.loop.suspendSearch(r, min(wakeTime, r.deadline)) {
-		go r.continueSearch()
-	}
+	r.firstCallTime = readClock()
+	return r.dispatchInline(r.firstCallTime)
 }
 
-// resumeSearch handles the responses of an inline search without blocking. It returns the caller that must be
-// flushed, or nil.
-func (r *read) resumeSearch() milvusapi.SearchCaller {
-	err := r.processWakeup()
-	if err == nil && (r.findOpenShard() >= 0 || r.getAnswerBytes() > maxInlineResponseBytes) {
-		go r.continueSearch()
-		return nil
+// dispatchInline starts the calls that are due, and suspends the search until the next response or hedge.
+func (r *read) dispatchInline(now time.Duration) milvusapi.SearchCaller {
+	wakeTime, err := r.dispatchCalls(now)
+	if err != nil {
+		return r.finishSearch(err)
 	}
-	return r.finishSearch(err)
+	if !r.loop.suspendSearch(r, min(wakeTime, r.deadline, r.firstCallTime+maxInlineDuration)) {
+		r.loop.runnable.addSearch(r)
+	}
+	return nil
+}
+
+// advanceSearch handles the responses that have arrived.
+func (r *read) advanceSearch() milvusapi.SearchCaller {
+	r.clearWakeup()
+	err := r.processWakeup()
+	isComplete := r.findOpenShard() < 0
+	if err != nil || isComplete && r.getAnswerBytes() <= maxInlineResponseBytes {
+		return r.finishSearch(err)
+	}
+	if now := readClock(); !isComplete && r.awaitedBytes == 0 &&
+		now < min(r.deadline, r.firstCallTime+maxInlineDuration) {
+		return r.dispatchInline(now)
+	}
+	go r.continueSearch()
+	return nil
 }
 
 func (r *read) getAnswerBytes() (byteCount int) {
@@ -91,6 +115,7 @@ func (r *read) getAnswerBytes() (byteCount int) {
 
 // continueSearch completes an inline search on the calling goroutine.
 func (r *read) continueSearch() {
+	syncutil.GrowStack()
 	err := r.processWakeup()
 	if err == nil {
 		err = r.waitForAnswers(r.caller.GetContext())

@@ -4,7 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"runtime/pprof"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -178,4 +180,56 @@ func TestSlotsAreOnlyForIndependentRequestsInSmallBatches(t *testing.T) {
 		}
 		assert.Equal(t, test.expected, window.prefersSlots(test.peakCount, 40), name)
 	}
+}
+
+// occupyTurns makes every search of the collection wait until release is called.
+func (p searchPort) occupyTurns() (queue *readQueue, release func()) {
+	const turnCount = 100 * defaultReadLimit
+	queue = &p.backend.router.table.Load().byID[1].queues[lightRead]
+	queue.mutex.Lock()
+	queue.runningCount = turnCount
+	queue.mutex.Unlock()
+	return queue, func() {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.runningCount -= turnCount
+		queue.startReadsLocked(readClock())
+	}
+}
+
+func waitForQueueLength(t *testing.T, queue *readQueue, expectedLength int) {
+	require.Eventually(t, func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.waiting.Len() == expectedLength
+	}, testTimeout, time.Millisecond)
+}
+
+func TestInlineSearchesWaitForTheirTurnWithoutGoroutinesAndACanceledOneMakesNoCall(t *testing.T) {
+	const searchCount = 200
+	nodes := startNodes(t, 1)
+	port := startSearchPort(t, makeCollection(nodes))
+	queue, release := port.occupyTurns()
+	var clients sync.WaitGroup
+	for seed := range uint64(searchCount) {
+		clients.Go(func() { port.checkRandomSearch(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+	waitForQueueLength(t, queue, searchCount)
+	var stacks strings.Builder
+	require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+	assert.NotContains(t, stacks.String(), "waitForTurn")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	clients.Go(func() { _, _ = port.sendSearch(ctx, 1, 0) })
+	waitForQueueLength(t, queue, searchCount+1)
+	cancel()
+	require.Eventually(t, func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.waiting.tickets[searchCount].waiter.(*read).caller.IsCanceled()
+	}, testTimeout, time.Millisecond)
+	release()
+	clients.Wait()
+	require.Eventually(t, func() bool { return port.backend.inFlight.GetUsed() == 0 }, testTimeout, time.Millisecond)
+	assert.EqualValues(t, searchCount, nodes[0].requestCount.Load())
 }

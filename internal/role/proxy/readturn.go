@@ -12,17 +12,19 @@ import (
 
 func (r *read) getQueue() *readQueue { return &r.admittedRoute.queues[r.class] }
 
-// enterQueue returns true if the caller must call waitForTurn before it starts the read.
+// enterQueue returns true if the read must wait for its turn. Then an inline search belongs to the queue, and the caller of
+// any other read must call waitForTurn.
 func (r *read) enterQueue() (isWaiting bool, err error) {
 	queue := r.getQueue()
 	isRetry := queue.backlogStart.Load() != 0 && r.reader.refusedReads.takeHash(r.hashRequest())
 	r.ticket.waiter = r
 	r.ticket.exceedsShare = r.admittedRoute.readWeight.Load() > r.reader.inFlight.Capacity/2
+	r.isInQueue = true
 	isWaiting, err = queue.addRead(&r.ticket, isRetry, readClock(), r.deadline)
 	if err != nil {
+		r.isInQueue = false
 		r.reader.refusedReads.addHash(r.hashRequest())
 	}
-	r.isInQueue = err == nil
 	return isWaiting, err
 }
 
@@ -36,19 +38,29 @@ func (r *read) hashRequest() uint64 {
 	return xxhash.Sum64(encoded)
 }
 
-func (r *read) notifyWaitEnd() { syncutil.Notify(r.wake) }
+func (r *read) notifyWaitEnd() {
+	if r.loop != nil {
+		r.loop.runnable.addSearch(r)
+	} else {
+		syncutil.Notify(r.wake)
+	}
+}
 
 func (r *read) waitForTurn(ctx context.Context) error {
 	r.timer.Reset(r.deadline - readClock())
 	defer r.timer.Stop()
-	state := ticketExpired
 	select {
 	case <-r.wake:
-		state = r.ticket.state
+		return r.acceptTurn(r.ticket.state)
 	case <-r.timer.C:
+		return r.acceptTurn(ticketExpired)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// acceptTurn returns an error unless the wait has ended with a turn.
+func (r *read) acceptTurn(state ticketState) error {
 	switch state {
 	case ticketExpired:
 		return fmt.Errorf("%w: the read has waited for earlier reads of collection %q",

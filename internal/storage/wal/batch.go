@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
@@ -177,7 +178,10 @@ func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 	if batch == nil {
 		batch = &appendBatch{}
 		delay := key.interval - time.Duration(time.Now().Add(key.leadTime).UnixNano())%key.interval
-		batch.timer = time.AfterFunc(delay, func() { c.sendBatch(key, batch) })
+		batch.timer = time.AfterFunc(delay, func() {
+			syncutil.GrowStack()
+			c.sendBatch(key, batch)
+		})
 		c.batches.byKey[key] = batch
 	}
 	if attempt.marker != nil {

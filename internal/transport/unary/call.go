@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 const (
@@ -85,6 +87,13 @@ func (c *Call) GetAuthorization() string { return c.getHeader("authorization") }
 // GetDeadline returns the zero time if the client has set no timeout.
 func (c *Call) GetDeadline() time.Time { return c.deadline }
 
+// IsCanceled reports whether the client has reset the call or has disconnected.
+func (c *Call) IsCanceled() bool {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	return c.isClosed
+}
+
 // GetContext returns the context of the call, with its deadline and its metadata.
 func (c *Call) GetContext() context.Context {
 	headers := make(metadata.MD, len(c.headers))
@@ -112,6 +121,7 @@ func (c *Call) startCall() {
 		c.StartHandler()
 	case time.Since(c.session.socket.GetWakeTime()) > maxInlineDuration:
 		go func() {
+			syncutil.GrowStack()
 			c.runInlineHandler()
 			c.Flush()
 		}()
@@ -130,6 +140,7 @@ func (c *Call) runInlineHandler() {
 // StartHandler answers the call with its registered handler, on a new goroutine.
 func (c *Call) StartHandler() {
 	go func() {
+		syncutil.GrowStack()
 		interceptor := c.session.server.config.Interceptor
 		c.QueueResponse(c.method.handler(c.method.service, c.GetContext(), c.decodeRequest, interceptor))
 		c.Flush()
