@@ -12,9 +12,10 @@ import (
 
 const (
 	trimCheckInterval = 2 * time.Second
-	// A process counts as idle while it stays below both limits between two checks. A search allocates little.
+	// A process counts as idle while it stays below both limits between two checks. A search allocates little, and
+	// a trim would empty its pools and split the huge pages of the heap.
 	idleBytesPerCheck   = 8 << 20
-	idleCPUTimePerCheck = trimCheckInterval / 2
+	idleCPUTimePerCheck = trimCheckInterval / 25
 	// minTrimBytes is the least allocation between two idle periods that are trimmed.
 	minTrimBytes = 8 << 20
 	// Later trims are worth their collections only for a live heap in this range.
@@ -49,6 +50,8 @@ func startHeapTrimmer() {
 				// A pool's contents survive one collection.
 				runtime.GC()
 				debug.FreeOSMemory()
+				// The trim itself is no use of the process.
+				trimmer.checkedCPUTime = node.ReadCPUTime()
 			}
 		}
 	}()

@@ -17,6 +17,7 @@ func TestHeapIsTrimmedAfterABurstAndNotWhileBusy(t *testing.T) {
 		"trims repeat while rows may be released":   {64, 0, []int{3, 7, 11, 15, 19}},
 		"a larger heap is trimmed less often":       {128, 0, []int{3, 11, 19}},
 		"a process that allocates little is in use": {64, trimCheckInterval, nil},
+		"a tenth of a core is use":                  {64, trimCheckInterval / 10, nil},
 	} {
 		var trimmer heapTrimmer
 		var allocatedBytes uint64
