@@ -32,6 +32,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Decoding reads without allocation](search/read-codec.md)
 - [The read scheduler](search/read-scheduler.md)
 - [The worst window is a burst on a busy host](search/peak-load.md)
+- [The cost of a search outside the index](search/request-cost.md)
 - [The transport between proxy and query node](search/read-transport.md)
 - [Recall audits select the search effort](search/recall-audits.md)
 - [Rows that the stored index cannot find](search/regions.md)

@@ -146,6 +146,7 @@ Each variant ran all simulation tests with 12 to 60 seeds.
 | They never count. | The starved proxy refused 21,000 reads after a burst of 8 s, in 5 of 12 seeds. | The same. |
 | A surge starts at a ratio of 1.5 to 1.6. | A proxy measures the ratio of its own share. Each value refused reads at 1.5 in 10 to 18% of the seeds, or missed a surge of 1.8 in up to 35%. | 2. Steep growth keeps the answers fast without that verdict. |
 | Steep growth may start behind a long queue. | That proxy gave up its share for no gain in latency. | Only below 0.2 s. |
+| A surge needs 0.3 s at its ratio. | A loss of 80% of the capacity for 0.3 s then refused no read instead of 3,025. But the tests with retries failed for 21 and 33 of 40 seeds, instead of 10 and 3. | Dropped. Such a slowdown, as at the first filter on a field, still causes a few hundred retries. |
 
 The committed tests have one seed. With 40, the failing seeds are:
 
