@@ -89,8 +89,13 @@ func (s *RowSet) VerifyRows(columnIndex int, rows []uint32, checkpoint *preempt.
 	if len(rows) == 0 || !s.needsVerification(columnIndex) {
 		return
 	}
+	first, maxGap := slices.Min(rows), uint32(filecache.BlockBytes/s.estimateValueBytes(columnIndex)+1)
+	// Sorting a row costs more than the checksum of a block.
+	if last := slices.Max(rows); int(last-first) <= len(rows)*int(maxGap) {
+		s.verifyInSteps(columnIndex, int(first), int(last)+1, checkpoint)
+		return
+	}
 	slices.Sort(rows)
-	first, maxGap := rows[0], uint32(filecache.BlockBytes/s.estimateValueBytes(columnIndex)+1)
 	for index, row := range rows {
 		if index > 0 && row-rows[index-1] > maxGap {
 			s.verifyInSteps(columnIndex, int(first), int(rows[index-1])+1, checkpoint)
