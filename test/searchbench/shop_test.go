@@ -15,7 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 )
 
-var shopShardsFlag = flag.Int("shop-shards", 6, "shards of BenchmarkShop, each with 1,670,000 rows")
+var shopRowsFlag = flag.Int("shop-rows", 10_000_000, "rows of BenchmarkShop")
 
 const categoryCount, brandCount = 48, 2000
 
@@ -102,44 +102,44 @@ func filterProducts(query, category int, hasBrands bool) rowFilter {
 	}}
 }
 
-// BenchmarkShop has the filters of the shop scenario of segue-dev bench, with its median page size.
-func BenchmarkShop(b *testing.B) {
-	config := collectionConfig{
-		name: fmt.Sprint("shop-", *shopShardsFlag), rowCount: 1_670_000 * *shopShardsFlag, shardCount: *shopShardsFlag,
-		source: newSynthetic(128), metric: seguepb.Metric_METRIC_COSINE, deletedPercent: 8,
-	}
-	config.categoryCenters = slices.Collect(slices.Chunk(dataset.GetRows(config.source, 0, categoryCount), 128))
-	unlikeSource := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: 128, Seed: 12})
-	fillQuery := func(query int, vector []float32) {
-		source := config.source
-		if query%5 == 0 {
-			source = unlikeSource
+// listShopCases returns the filters of the scenario shop for the queries of source, which are a share of all.
+func listShopCases(config *collectionConfig, prefix string, source dataset.Source, share float64) (cases []searchCase) {
+	fillQuery := func(query int, vector []float32) { source.FillQuery(uint64(query), dataset.Anywhere, vector) }
+	pageSizes := []int{10, 10, 10, 10, 24, 24, 24, 24, 24, 24, 24, 48, 48, 48, 48, 48, 100, 100, 100, 200}
+	addCase := func(name string, weight float64, getCategory func(int) int, hasBrands bool) {
+		added := searchCase{name: prefix + name, fillQuery: fillQuery, weight: share * weight}
+		added.getLimit = func(query int) int { return pageSizes[query%len(pageSizes)] }
+		if getCategory != nil {
+			added.makeFilter = func(query int) rowFilter { return filterProducts(query, getCategory(query), hasBrands) }
 		}
-		source.FillQuery(uint64(query), dataset.Anywhere, vector)
+		cases = append(cases, added)
 	}
 	getOwnCategory := func(query int) int {
-		vector := make([]float32, 128)
+		vector := make([]float32, source.Dimension())
 		fillQuery(query, vector)
 		return config.findCategory(vector)
 	}
 	getOtherCategory := func(query int) int { return int(dataset.Hash(uint64(query)) % categoryCount) }
 	getNoCategory := func(int) int { return -1 }
-	cases := []searchCase{{name: "unfiltered", k: 24, fillQuery: fillQuery, weight: 0.2}}
-	addCase := func(name string, weight float64, getCategory func(int) int, hasBrands bool) {
-		makeFilter := func(query int) rowFilter { return filterProducts(query, getCategory(query), hasBrands) }
-		cases = append(
-			cases,
-			searchCase{name: name, k: 24, fillQuery: fillQuery, weight: weight, makeFilter: makeFilter},
-		)
-	}
+	addCase("unfiltered", 0.2, nil, false)
 	addCase("price", 0.12, getNoCategory, false)
 	addCase("brand", 0.11, getNoCategory, true)
-	addCase("own-category", 0.30, getOwnCategory, false)
-	addCase("own-category-brand", 0.13, getOwnCategory, true)
-	addCase("other-category", 0.10, getOtherCategory, false)
-	addCase("other-category-brand", 0.04, getOtherCategory, true)
-	for _, share := range []float64{0.0001, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.5} {
-		cases = append(cases, searchCase{name: "rank=" + formatShare(share), makeFilter: filterRanks(share)})
+	addCase("own", 0.30, getOwnCategory, false)
+	addCase("own-brand", 0.13, getOwnCategory, true)
+	addCase("other", 0.10, getOtherCategory, false)
+	addCase("other-brand", 0.04, getOtherCategory, true)
+	return cases
+}
+
+// BenchmarkShop replays the filters and the page sizes of the scenario shop, in the shards of BenchmarkReplay. A case is
+// named after its conditions: a price range, brands, and the query's own category or another one.
+func BenchmarkShop(b *testing.B) {
+	config := collectionConfig{
+		name: fmt.Sprint("shop-", *shopRowsFlag), rowCount: *shopRowsFlag, shardCount: 6,
+		source: newSynthetic(128), metric: seguepb.Metric_METRIC_COSINE, deletedPercent: 4, lateRunCount: 2,
 	}
-	newCollection(b, config).runCases(append(cases, searchCase{name: "rank=any"}))
+	config.categoryCenters = slices.Collect(slices.Chunk(dataset.GetRows(config.source, 0, categoryCount), 128))
+	unlikeSource := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: 128, Seed: 12})
+	newCollection(b, config).replayCases(slices.Concat(
+		listShopCases(&config, "", config.source, 0.8), listShopCases(&config, "unlike-", unlikeSource, 0.2)))
 }
