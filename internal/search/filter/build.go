@@ -98,13 +98,13 @@ func (b *indexBuilder) indexValues() {
 	if b.checkpoint.Err() != nil {
 		return
 	}
-	if b.starts == nil {
+	if b.fences = b.dictionary; b.starts == nil {
 		b.fences = make([]value, 0, len(b.rows)/fenceStride+1)
 		for rank := 0; rank < len(b.rows); rank += fenceStride {
 			b.fences = append(b.fences, b.loadRow(int(b.rows[rank])))
 		}
-		b.indexFences()
 	}
+	b.indexFences()
 	if b.checkpoint.Err() == nil {
 		b.buildSketch()
 	}

@@ -35,14 +35,18 @@ func (s *Selection) sampleCandidates(leader *condition) int {
 	}
 	maskCount := min(max(s.rowCount/rowsPerSampleMask, minSampleMasks), maxSampleMasks)
 	stride := max(leader.spanRowCount/maskCount, maskRows)
-	var sampledCount, passedCount, offset int
+	samples, offset := make([]span, 0, 2*maxSampleMasks), 0
 	for _, ranks := range leader.spans {
 		for ; offset < ranks.end-ranks.first; offset += stride {
-			sample := span{ranks.index, ranks.first + offset, min(ranks.first+offset+maskRows, ranks.end)}
-			sampledCount += sample.end - sample.first
-			passedCount += bits.OnesCount64(s.maskRanks(sample)[0])
+			samples = append(samples, span{ranks.index, ranks.first + offset, min(ranks.first+offset+maskRows, ranks.end)})
+			s.prefetchRanks(samples[len(samples)-1])
 		}
 		offset -= ranks.end - ranks.first
+	}
+	var sampledCount, passedCount int
+	for _, sample := range samples {
+		sampledCount += sample.end - sample.first
+		passedCount += bits.OnesCount64(s.maskRanks(sample)[0])
 	}
 	// A sample without a candidate bounds their count only from above.
 	return max(2*passedCount, 1) * leader.spanRowCount / (2 * sampledCount)
@@ -78,6 +82,17 @@ func (s *Selection) maskRanks(ranks span) []uint64 {
 	return masks
 }
 
+// prefetchRanks starts loading what maskRanks reads first.
+func (s *Selection) prefetchRanks(ranks span) {
+	for index := 1; index < len(s.conditions); index++ {
+		if buckets := ranks.index.findCover(s.conditions[index].index); buckets != nil {
+			simd.Prefetch(buckets[ranks.first:ranks.end])
+		} else {
+			simd.PrefetchValues(ranks.getRows())
+		}
+	}
+}
+
 // appendIndexedCandidates appends, once each, the leader's indexed rows that pass maskRanks.
 func (s *Selection) appendIndexedCandidates(rows []uint32, leader *condition) []uint32 {
 	start, hasUnindexedRows := len(rows), false
@@ -94,6 +109,7 @@ func (s *Selection) appendIndexedCandidates(rows []uint32, leader *condition) []
 				rows = append(rows, listed...)
 				continue
 			}
+			s.prefetchRanks(chunk)
 			for word, mask := range s.maskRanks(chunk) {
 				for ; mask != 0; mask &= mask - 1 {
 					rows = append(rows, listed[maskRows*word+bits.TrailingZeros64(mask)])

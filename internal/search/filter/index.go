@@ -134,8 +134,8 @@ type scalarIndex struct {
 	keyLevels [][]uint64
 	// commonPrefix starts every string in fences. The keys omit it.
 	commonPrefix string
-	// An index with a dictionary has no fences. The rows of dictionary[i] are rows[starts[i]:starts[i+1]].
-	// An element index always has one.
+	// The fences of an index with a dictionary are its entries. The rows of dictionary[i] are rows[starts[i]:starts[i+1]].
+	// An element index always has one, and no fences.
 	dictionary []value
 	starts     []uint32
 	sketch

@@ -80,20 +80,18 @@ func (x *scalarIndex) search(boundary value, isReached func(value) bool) int {
 
 // searchRanks advances the searches in turns, so that their cache misses overlap.
 func (x *scalarIndex) searchRanks(searches []rankSearch) {
-	if x.starts != nil {
-		for index := range searches {
-			s := &searches[index]
-			entry := sort.Search(len(x.dictionary), func(entry int) bool { return s.isReached(x.dictionary[entry]) })
-			s.first = int(x.starts[entry])
-		}
-		return
-	}
 	for index := range searches {
 		searches[index].key = x.getSortKey(searches[index].boundary)
 	}
 	x.countLowerKeys(searches)
 	for index := range searches {
 		s := &searches[index]
+		if x.starts != nil {
+			simd.PrefetchValue(&x.starts[s.first])
+			s.first = int(x.starts[x.findFence(s)])
+			s.end = s.first
+			continue
+		}
 		fence := x.findFence(s)
 		s.first, s.end = max((fence-1)*fenceStride+1, 0), min(fence*fenceStride, len(x.rows))
 		simd.PrefetchValues(x.rows[s.first:s.end])
