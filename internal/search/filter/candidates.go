@@ -38,7 +38,10 @@ func (s *Selection) sampleCandidates(leader *condition) int {
 	samples, offset := make([]span, 0, 2*maxSampleMasks), 0
 	for _, ranks := range leader.spans {
 		for ; offset < ranks.end-ranks.first; offset += stride {
-			samples = append(samples, span{ranks.index, ranks.first + offset, min(ranks.first+offset+maskRows, ranks.end)})
+			samples = append(
+				samples,
+				span{ranks.index, ranks.first + offset, min(ranks.first+offset+maskRows, ranks.end)},
+			)
 			s.prefetchRanks(samples[len(samples)-1])
 		}
 		offset -= ranks.end - ranks.first
