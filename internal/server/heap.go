@@ -59,6 +59,9 @@ func (t *heapTuner) adjustPercent() {
 		liveBytes,
 		float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds(),
 	)
+	if memory.IsPageCacheScarce() {
+		percent = min(percent, computeScarceGCPercent(liveBytes))
+	}
 	usage := t.monitor.GetUsage()
 	usableBytes := memory.GetUsableBytes(usage.LimitBytes) - usage.FragmentationBytes
 	percent = limitGCPercent(percent, liveBytes, usableBytes)
@@ -82,6 +85,11 @@ func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond flo
 		return current
 	}
 	return percent
+}
+
+// computeScarceGCPercent leaves the memory to the page cache, except for maxHeadroomBytes or largeHeapGCPercent.
+func computeScarceGCPercent(liveBytes uint64) int {
+	return max(int(100*maxHeadroomBytes/max(liveBytes, minHeadroomBytes)), largeHeapGCPercent)
 }
 
 // limitGCPercent lowers percent so that garbage does not take the heap above two thirds of limitBytes.

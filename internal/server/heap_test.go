@@ -21,3 +21,8 @@ func TestHeapHeadroomFollowsTheAllocationRateWithinItsBounds(t *testing.T) {
 	assert.Equal(t, 50, computeGCPercent(100, 1<<30, 1<<30), "a large heap")
 	assert.Equal(t, largeHeapGCPercent, computeGCPercent(100, 8<<30, 1<<30), "a very large heap")
 }
+
+func TestGarbageLeavesTheMemoryToAScarcePageCache(t *testing.T) {
+	assert.Equal(t, 32, computeScarceGCPercent(400<<20))
+	assert.Equal(t, largeHeapGCPercent, computeScarceGCPercent(8<<30))
+}

@@ -27,7 +27,7 @@ A direct read is verified against the block checksums of its file, in its own bu
 ## The scenario's limit
 
 `wide` first lowered `RLIMIT_DATA`, because a control group needs privileges. The node ended 8 s later with `cannot allocate memory`: that limit counts every page that the heap has ever mapped.
-The scenario now writes a limit that only the node enforces, and reports the resident size. **No run had a control group's limit**, so none shows the kernel's reclaim.
+The scenario now writes a limit that only the node enforces, as soon as that node's shards are converted, and reports the resident size. **No run had a control group's limit**, so none shows the kernel's reclaim.
 
 ## Results
 
@@ -53,3 +53,27 @@ The additional CPU time was not profiled. About 12 values per search were read d
 
 Through pymilvus, 120,000 1536-d rows with a nullable string, JSON and an array gave the same 200 answers with and without the limit, and after two restarts. In an earlier run with 200,000 rows, 1 of 400
 answers differed under the limit, and 24 after each restart. That run checked the output values but not the distances; a rebuilt merged index is the probable cause.
+
+## Major faults and the resident size
+
+A profile of the major faults (`perf record -e major-faults`) explained them. These runs had one node with 1 million rows, on generation 2, and a limit of 1,729 MiB.
+
+| Finding | Change |
+| --- | --- |
+| 97% of the faults were on keys, string offsets and number fields. The wide columns were dropped in whole chunks of 2 MiB, with the narrow columns beside them. Each fault blocked a search worker. | A drop has the exact bytes of its column, and then loads the file's narrow columns. So does the eviction of a resident index. |
+| A resident narrow column of 120 KB holds a whole chunk, mostly of vectors. | Such a range ranks below the index files while the files exceed the memory. |
+| 3.5 GiB were dropped within 2 s. | A drop pauses for three times its duration after each range. The eviction of 4 GiB of resident copies is not paced: its second had under 0.2 s of system time. |
+| Frequent values added 5 MiB/s to the page cache without a bound, because no kernel enforced the limit. | Above the limit of the file, the node drops its ranges again in turn. That costs about a quarter more direct reads. |
+| The heap kept about twice its 420 MiB of live bytes. | While the files exceed the memory, garbage may take 128 MiB, or a quarter of the live bytes. |
+
+One run each at 400 searches/s, on a host with a load average near 100, so the latencies show only the host. The second run has the first four changes, without the preload after an eviction.
+
+| | Before | After |
+| --- | --- | --- |
+| Major faults per second, in the first 4 s | 400 to 1,000 | 7 to 55 |
+| Faults of searches and writes in the first 20 s | About 4,000 | 69 |
+| CPU µs per search on the query node, without and with the limit | 1,778, 2,029 | 1,681, 2,090 |
+| Resident size / limit | 1.13 | 1.06 |
+
+**The added CPU time remains.** About 200 µs per search are system time for 11 to 14 direct reads, 16 µs each on this virtual disk. Each shard reads the vectors and the strings of its own 10 hits, of which the proxy keeps a third.
+Only a second round of calls for the final hits would remove those reads; it was not built. The full scenario then needs about 75,000 reads per second from the host's disk, which gave 87,000 at a depth of 48.

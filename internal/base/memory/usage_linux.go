@@ -31,6 +31,7 @@ func readUsage() Usage {
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
 	if limitBytes, err := readLimitFile(os.Getenv(LimitFileVariable)); err == nil {
+		usage.ExcessBytes = status.VmRSS - min(limitBytes, status.VmRSS)
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
 	var dataLimit unix.Rlimit

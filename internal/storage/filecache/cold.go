@@ -152,20 +152,3 @@ func (b *ColdBatch) Reset() {
 	clear(b.copies)
 	*b = ColdBatch{reads: b.reads[:0], copies: b.copies[:0]}
 }
-
-// dropResultPages removes the ranges of ResultPriority from the page cache, each of them once. The kernel would choose
-// among the pages of the indexes too.
-func (s *Residency) dropResultPages(ctx context.Context) {
-	s.mutex.Lock()
-	cached := s.listRangesLocked(func(r rankedRange) bool { return r.priority == ResultPriority && !r.isDropped })
-	for _, r := range cached {
-		r.isDropped = true
-	}
-	s.mutex.Unlock()
-	for _, r := range cached {
-		if ctx.Err() == nil && r.entry.tryAcquire() {
-			r.mapped.dropPages(r.firstChunk, r.endChunk)
-			r.entry.release()
-		}
-	}
-}

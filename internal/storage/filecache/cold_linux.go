@@ -3,6 +3,7 @@ package filecache
 import (
 	"os"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -161,13 +162,45 @@ func isInPageCache(data []byte) bool {
 	return true
 }
 
-// dropPages removes the chunks [first, end) from the page cache. MADV_DONTNEED would erase a resident extent.
-func (m *mapping) dropPages(first, end int) {
+// dropPages removes the whole pages of span from the page cache, and returns the bytes that it had. MADV_DONTNEED would
+// erase a resident extent.
+func (m *mapping) dropPages(span byteSpan) (droppedBytes int64) {
+	pageBytes := os.Getpagesize()
+	first, end := (span.offset+pageBytes-1)/pageBytes*pageBytes, span.end/pageBytes*pageBytes
+	if first >= end {
+		return 0
+	}
 	_ = unix.Fdatasync(int(m.file.Fd()))
-	for chunk := first; chunk < end; chunk++ {
+	states := make([]byte, chunkBytes/pageBytes)
+	for chunk := first / chunkBytes; chunk*chunkBytes < end; chunk++ {
 		if m.extents[chunk].Load() == nil {
-			_ = unix.Madvise(m.getPages(chunk, chunk+1), unix.MADV_PAGEOUT)
+			part := m.data[max(chunk*chunkBytes, first):min((chunk+1)*chunkBytes, end)]
+			droppedBytes += int64(countCachedPages(part, states) * pageBytes)
+			_ = unix.Madvise(part, unix.MADV_PAGEOUT)
 		}
 	}
-	_ = unix.Fadvise(int(m.file.Fd()), int64(first)*chunkBytes, int64(end-first)*chunkBytes, unix.FADV_DONTNEED)
+	_ = unix.Fadvise(int(m.file.Fd()), int64(first), int64(end-first), unix.FADV_DONTNEED)
+	return droppedBytes
+}
+
+// countCachedPages needs an entry of states for each page of pages.
+func countCachedPages(pages, states []byte) (count int) {
+	clear(states)
+	_, _, _ = unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), uintptr(unsafe.Pointer(&states[0])))
+	for _, state := range states {
+		count += int(state & 1)
+	}
+	return count
+}
+
+// preloadPages returns when span is in the page cache.
+func (m *mapping) preloadPages(span byteSpan) {
+	// The kernel limits one advice to its readahead size, whose default this is.
+	const maxAdviceBytes = 128 << 10
+	pages := getEnclosingPages(m.data[span.offset:span.end])
+	for part := range slices.Chunk(pages, maxAdviceBytes) {
+		_ = unix.Madvise(part, unix.MADV_WILLNEED)
+	}
+	_ = unix.Madvise(pages, unix.MADV_POPULATE_READ)
 }

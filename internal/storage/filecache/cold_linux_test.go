@@ -155,3 +155,49 @@ func BenchmarkColdValues(b *testing.B) {
 		})
 	}
 }
+
+func TestDroppingResultPagesLeavesNarrowColumnsInThePageCache(t *testing.T) {
+	f := newColdFixture(t, 4*chunkBytes, 40)
+	residency := f.cache.GetResidency()
+	residency.Enable(func() memory.EvictableLimits { return memory.EvictableLimits{} })
+	const keyBytes = 100_000
+	FindRanges([]*File{f.file}, IndexPriority, f.file.Data[:keyBytes])
+	FindRanges([]*File{f.file}, ResultPriority, f.file.Data[keyBytes:])
+	residency.Update(t.Context())
+	require.True(t, isInPageCache(f.getValue(0)))
+	require.True(t, isInPageCache(f.getValue(keyBytes-coldValueBytes)))
+	require.False(t, isMostlyResident(t, f.file.Data[chunkBytes:]))
+}
+
+func TestResultPagesAreDroppedAgainOnlyAboveALimitThatTheKernelDoesNotEnforce(t *testing.T) {
+	f := newColdFixture(t, 4*chunkBytes, 40)
+	residency := f.cache.GetResidency()
+	residency.Enable(func() memory.EvictableLimits { return memory.EvictableLimits{} })
+	FindRanges([]*File{f.file}, ResultPriority, f.file.Data)
+	residency.Update(t.Context())
+	require.True(t, slices.Equal(f.data, f.file.Data))
+	residency.Update(t.Context())
+	require.True(t, isMostlyResident(t, f.file.Data))
+
+	f.cache.GetMemoryUsage = func() memory.Usage { return memory.Usage{LimitBytes: chunkBytes, ExcessBytes: 1} }
+	residency.Update(t.Context())
+	require.False(t, isMostlyResident(t, f.file.Data))
+}
+
+func TestAnIndexDisplacesTheChunkOfANarrowColumnIfTheFilesExceedTheMemory(t *testing.T) {
+	f := newColdFixture(t, 4*chunkBytes, 40)
+	residency := f.cache.GetResidency()
+	residency.Enable(func() memory.EvictableLimits {
+		return memory.EvictableLimits{MaxBytes: chunkBytes, GrowthBytes: chunkBytes}
+	})
+	var ranges []*Range
+	for _, data := range [][]byte{f.file.Data[:100_000], f.file.Data[chunkBytes : 2*chunkBytes]} {
+		added := FindRanges([]*File{f.file}, IndexPriority, data)[0]
+		added.MarkUsed(f.cache.created)
+		residency.Update(t.Context())
+		require.True(t, added.IsResident())
+		ranges = append(ranges, added)
+	}
+	require.False(t, ranges[0].IsResident())
+	require.True(t, isInPageCache(f.getValue(0)))
+}

@@ -13,4 +13,6 @@ func (*diskReader) executeReads([]coldRead) {}
 
 func isInPageCache([]byte) bool { return true }
 
-func (*mapping) dropPages(_, _ int) {}
+func (*mapping) dropPages(byteSpan) int64 { return 0 }
+
+func (*mapping) preloadPages(byteSpan) {}

@@ -42,14 +42,20 @@ type Range struct {
 	firstChunk, endChunk int
 	priority             Priority
 	isResident           atomic.Bool
+	// isSparse is set if span is less than half of the chunks.
+	isSparse atomic.Bool
 	// useTime is in Unix nanoseconds, and 0 before the first use.
 	useTime atomic.Int64
 
 	// Residency.mutex guards the fields below. extents covers the chunks [firstChunk, nextChunk).
 	extents   []*extent
 	nextChunk int
-	// isDropped is set once dropResultPages has selected the range.
-	isDropped bool
+	// span has the bytes that the range was requested for. Its chunks also have other bytes.
+	span byteSpan
+	// dropTime is that of the last dropRange, or zero.
+	dropTime time.Time
+	// needsPreload is set from an eviction until preloadRange.
+	needsPreload bool
 }
 
 // FindRanges returns, for each mapping of files that parts alias, the range from the first to the last of those bytes.
@@ -65,13 +71,19 @@ func FindRanges(files []*File, priority Priority, parts ...[]byte) (ranges []*Ra
 			}
 			if first < end {
 				ranges = append(ranges, file.entry.cache.residency.addRange(&Range{
-					entry: file.entry, mapped: mapped, priority: priority,
+					entry: file.entry, mapped: mapped, priority: priority, span: byteSpan{first, end},
 					firstChunk: first / chunkBytes, nextChunk: first / chunkBytes, endChunk: countChunks(end),
 				}))
 			}
 		}
 	}
 	return ranges
+}
+
+// extendSpanLocked adds bytes within the chunks of r.
+func (r *Range) extendSpanLocked(added byteSpan) {
+	r.span = byteSpan{min(r.span.offset, added.offset), max(r.span.end, added.end)}
+	r.isSparse.Store(2*(r.span.end-r.span.offset) < len(r.mapped.getPages(r.firstChunk, r.endChunk)))
 }
 
 func countChunks(sizeBytes int) int { return (sizeBytes + chunkBytes - 1) / chunkBytes }
@@ -91,14 +103,19 @@ func (r *Range) MarkUsed(useTime time.Time) {
 func (r *Range) GetUseTime() time.Time { return time.Unix(0, r.useTime.Load()) }
 
 // getRank orders the ranges that compete for memory. It is negative for a range that should not be resident.
+// If the files exceed the memory, a sparse range comes last in its priority, since the page cache holds it in less space.
 func (r *Range) getRank(now time.Time) int {
+	rank := 2 * int(r.priority)
+	if !r.isSparse.Load() || readMode(r.entry.cache.cold.mode.Load()) == faultMode {
+		rank++
+	}
 	switch idleTime := now.Sub(r.GetUseTime()); {
 	case idleTime > maxIdleTime:
 		return -1
 	case idleTime > maxActiveIdleTime:
-		return int(r.priority)
+		return rank
 	default:
-		return int(r.priority + IndexPriority + 1)
+		return rank + 2*int(IndexPriority+1)
 	}
 }
 

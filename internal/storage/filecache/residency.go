@@ -70,11 +70,13 @@ func (s *Residency) addRange(added *Range) *Range {
 	for _, known := range added.mapped.ranges {
 		if known.firstChunk == added.firstChunk && known.endChunk == added.endChunk &&
 			known.priority == added.priority {
+			known.extendSpanLocked(added.span)
 			return known
 		}
 	}
 	// A file that is held in anonymous memory has nothing to return to.
 	if added.mapped.file != nil {
+		added.extendSpanLocked(added.span)
 		s.ranges, added.mapped.ranges = append(s.ranges, added), append(added.mapped.ranges, added)
 	}
 	return added
@@ -117,6 +119,7 @@ func (s *Residency) evictLocked(r *Range) {
 		// A reader that sees the new count must not use an older result of IsResident.
 		residencyVersion.Add(1)
 		evictionCount.Add(1)
+		r.needsPreload = true
 	}
 	for _, unused := range s.releaseExtentsLocked(r) {
 		if err := r.mapped.restoreFile(unused); err != nil {
@@ -202,9 +205,11 @@ func (s *Residency) Update(ctx context.Context) {
 		return
 	}
 	residencyVersion.Add(1)
-	if s.cache.updateReadMode() == directMode {
-		// This follows the evictions below.
+	mode := s.cache.updateReadMode()
+	if memory.SetPageCacheScarce(mode != faultMode); mode == directMode {
+		// These follow the evictions below, in reverse order.
 		defer s.dropResultPages(ctx)
+		defer s.preloadEvictedRanges(ctx)
 	}
 	// This threshold is above that of copyRange, so that a compaction's files do not cause an eviction and a copy.
 	exceedsMemory := s.GetResidentBytes() > 0 && uint64(s.cache.openBytes.Load()) > s.cache.GetMemoryUsage().LimitBytes
