@@ -188,9 +188,7 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 				interval{current.start, next.start},
 			)
 		case stageLimited:
-			unlimitedP99, _ := t.searches.findWorstWindow(interval{measured[i-1].start, current.start})
-			result.LimitedWindowP99Milliseconds, _ = t.searches.findWorstWindow(interval{current.start, next.start})
-			result.LimitedP99Ratio = divide(result.LimitedWindowP99Milliseconds, unlimitedP99)
+			r.summarizeMemoryLimits(whole)
 		case stageRestart:
 			result.RestartSeconds, windows.start = stage.Seconds, max(current.start-windowDuration, whole.start)
 		case stageConversion:

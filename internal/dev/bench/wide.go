@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -10,9 +9,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
-	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/dataset"
-	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/dev/milvusrequest"
 )
 
@@ -83,53 +80,4 @@ func (w wideWorkload) drawSearch(random *rand.Rand, query []float32, isFiltered 
 	plan := w.rangeWorkload.drawSearch(random, query, isFiltered)
 	plan.outputFields = []string{textField}
 	return plan
-}
-
-// MemoryResult compares the stages before and after Scenario.MemoryFraction applies.
-type MemoryResult struct {
-	LimitedWindowP99Milliseconds float64 `json:"limited_window_p99_ms"`
-	LimitedP99Ratio              float64 `json:"limited_p99_ratio"`
-	// LimitedRSSFraction is the largest resident size of a query node at the end, divided by its limit.
-	LimitedRSSFraction float64 `json:"limited_rss_fraction"`
-}
-
-// limitQueryMemory runs one stage as it is, and one with the memory limit. A control group would need privileges,
-// so only the nodes enforce the limit, and the result states how much memory they have used.
-func (r *run) limitQueryMemory(ctx context.Context) error {
-	r.beginStage(stageUnlimited)
-	if err := syncutil.SleepOrError(ctx, r.scenario.BaselineDuration); err != nil {
-		return err
-	}
-	state, err := r.cluster.ReadState()
-	if err != nil {
-		return err
-	}
-	var storedBytes uint64
-	for _, byteCount := range r.getStatus(ctx).GetStorage().GetBytesByVersion() {
-		storedBytes += byteCount
-	}
-	if storedBytes == 0 {
-		return fmt.Errorf("the status reports %d stored bytes, so the memory limit is unknown", storedBytes)
-	}
-	nodes := state.ListRole(localcluster.RoleQuery)
-	cachedBytes := float64(storedBytes) * float64(min(state.Config.ReplicaCount, len(nodes))) / float64(len(nodes))
-	limitBytes := r.scenario.MemoryFraction * cachedBytes
-	r.beginStage(stageLimited)
-	r.addEvent(fmt.Sprintf("limit each query node to %.0f MiB", limitBytes/(1<<20)))
-	for _, node := range nodes {
-		if err := r.cluster.LimitMemory(node.ID, uint64(limitBytes)); err != nil {
-			return fmt.Errorf("limit the memory of %s: %w", node.ID, err)
-		}
-	}
-	if err := syncutil.SleepOrError(ctx, r.scenario.BaselineDuration); err != nil {
-		return err
-	}
-	for _, node := range nodes {
-		current, isRunning := node.GetUsage()
-		if !isRunning {
-			return fmt.Errorf("%s has ended under its memory limit", node.ID)
-		}
-		r.result.LimitedRSSFraction = max(r.result.LimitedRSSFraction, float64(current.ResidentBytes)/limitBytes)
-	}
-	return nil
 }
