@@ -18,9 +18,9 @@ const (
 	// targetCollectionInterval is the time that the headroom should last at the current allocation rate.
 	targetCollectionInterval = 2 * time.Second
 	defaultGCPercent         = 100
-	// A large heap consists of indexes without pointers, which a collection does not scan. Its garbage is at most
-	// maxGarbageBytes, or largeHeapGCPercent of the live bytes if that is more.
-	maxGarbageBytes, largeHeapGCPercent = 512 << 20, 25
+	// A large heap consists of indexes and buffers without pointers, which a collection does not scan. Its garbage is at
+	// most maxHeadroomBytes, or largeHeapGCPercent of the live bytes if that is more.
+	largeHeapGCPercent = 25
 	// minGCPercent bounds the processor time that collections take near the memory limit.
 	minGCPercent = 20
 	// runtimeMetadataBytes is about what the runtime's soft limit counts beside the heap.
@@ -76,8 +76,8 @@ func (t *heapTuner) adjustPercent() {
 // computeGCPercent at most doubles current, so that a burst at startup leaves no large heap. It ignores
 // small changes, because each one stops the world.
 func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond float64) int {
-	if liveBytes > maxGarbageBytes {
-		return max(int(100*maxGarbageBytes/liveBytes), largeHeapGCPercent)
+	if liveBytes > maxHeadroomBytes {
+		return max(int(100*maxHeadroomBytes/liveBytes), largeHeapGCPercent)
 	}
 	headroomBytes := min(allocatedBytesPerSecond*targetCollectionInterval.Seconds(), maxHeadroomBytes)
 	percent := min(max(int(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes))), defaultGCPercent), 2*current)

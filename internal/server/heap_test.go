@@ -17,8 +17,8 @@ func TestHeapHeadroomFollowsTheAllocationRateWithinItsBounds(t *testing.T) {
 	assert.Equal(t, 400, settlePercent(100, 8<<20, 16<<20), "2 s of allocations")
 	assert.Equal(t, 1600, settlePercent(100, 8<<20, 1<<30), "the upper bound")
 	assert.Equal(t, 200, computeGCPercent(100, 8<<20, 1<<30), "one burst")
-	assert.Equal(t, 100, computeGCPercent(1600, 256<<20, 1<<30), "a heap that has grown")
-	assert.Equal(t, 50, computeGCPercent(100, 1<<30, 1<<30), "a large heap")
+	assert.Equal(t, 100, computeGCPercent(1600, 128<<20, 1<<30), "a heap that has grown")
+	assert.Equal(t, 50, computeGCPercent(100, 256<<20, 1<<30), "a large heap")
 	assert.Equal(t, largeHeapGCPercent, computeGCPercent(100, 8<<30, 1<<30), "a very large heap")
 }
 

@@ -30,6 +30,9 @@ In the [load of 101 million rows](../measurements/hundred-million-rows.md), a qu
 5.8 GB of anonymous memory. Nine tenths of the live bytes were codes, copied columns and scalar indexes, which have no pointers. So above 512 MiB, garbage is now limited to
 512 MiB or a quarter of the live bytes. The gain and the cost of the more frequent collections were not measured at that size.
 
+That limit later became 128 MiB, the same as the largest headroom. In one conversion of 250,000 768-d rows with each limit, the two workers peaked at 748 and 902 MiB instead of 1,231 and 1,154. Their CPU times were
+4.7 and 4.6 s against 4.6 and 4.1, and those of the query nodes 5.2 and 5.2 against 4.9 and 5.2. The cost under searches was not measured by itself.
+
 ## The resulting limits of a query node
 
 A node's memory limit is the lowest of its machine's memory, its control group's limit and `RLIMIT_DATA`. The heap's limit is 96 MiB less.

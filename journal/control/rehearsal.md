@@ -32,3 +32,20 @@ Two query and two data nodes, two replicas, first byte p50 15 ms, on a saturated
 - They also counted every running task's inputs twice on a replica's disk. An output is there only for the last part of its task, so the later runs count half, a factor that was chosen from the first runs.
 - Duration and bytes are within 25%. Memory misses that in 4 of 12 cases, by up to 44%: a worker's peak depends on when its heap is collected.
 - The request count covers only the tasks. All nodes together made 870 to 1,040 more requests during each conversion; those were not attributed, and include the idle polls.
+
+## A second attempt at the memory forecast
+
+A worker's heap held up to 512 MiB of garbage, which a short rehearsal often missed. With [128 MiB](heap-headroom.md#large-heaps), the forecast and the real peak of the 768-d data went from 885 / 1,231 and 770 / 1,154 MiB
+to 821 / 748 and 968 / 902. A query node's forecast added the demands of all running tasks, although it builds for one at a time: 273 / 200 and 367 / 203. It now adds the largest.
+
+One run each with both changes, a rehearsal of 20 s soon after the restart, at a load average of up to 220. The real memory is the highest report in `status`. The real time ends with the last old segment, so it lacks the
+forecast's wait for the garbage collection.
+
+| Data set | Seconds | Stored MiB | Workers' memory, MiB | Query nodes' memory, MiB |
+| --- | --- | --- | --- | --- |
+| 250,000 x 768-d | 44 / 39 | 952 / 952 | 818 / 870; 875 / 627 | 148 / 173; 225 / 161 |
+| 2M real 128-d vectors | 49 / 37 | 1,360 / 1,360 | 900 / 898; 1,224 / 924 | 363 / 477; 593 / 463 |
+| 3 collections of 32-d products | 31 / 21 | 305 / 305 | 419 / 437; 424 / 436 | 448 / 338; 463 / 320 |
+
+**The goal of 25% is still missed,** now in 6 of 12 cases. But those are all too high, by up to 45%, and the worst underestimate is 24% instead of 44%. Two equal workers had real peaks that differ by 39%, so
+a forecast per node can hardly do better than a bound.

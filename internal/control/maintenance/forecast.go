@@ -29,15 +29,14 @@ func (f *forecast) observeNodes(nodes map[string]state.Node, room *headroom) {
 		f.usedMemoryBytes, f.reserved = map[string]uint64{}, map[string]compaction.Demand{}
 	}
 	for id, member := range nodes {
-		reserved, peak := room.sumReservations(id), f.reserved[id]
 		f.usedMemoryBytes[id] = max(f.usedMemoryBytes[id], member.Report.GetMemoryUsedBytes())
-		f.reserved[id] = compaction.Demand{
-			MemoryBytes: max(
-				peak.MemoryBytes,
-				reserved.MemoryBytes,
-			),
-			DiskBytes: max(peak.DiskBytes, reserved.DiskBytes),
+		peak := f.reserved[id]
+		peak.DiskBytes = max(peak.DiskBytes, room.sumReservations(id).DiskBytes)
+		// A node loads outputs and rebuilds indexes for one task at a time.
+		for _, demands := range room.reservations {
+			peak.MemoryBytes = max(peak.MemoryBytes, demands[id].MemoryBytes)
 		}
+		f.reserved[id] = peak
 	}
 }
 
