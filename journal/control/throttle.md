@@ -76,3 +76,10 @@ throughput; under a ramp to 10 times, 76%. The first 20 s after an unrelated slo
 
 **On a cluster.** One run of a sixth of `headline` (1.67 million rows, one shard, a store of 50 MiB/s) at a host load of 120 on 32 cores converted in 130 s, with no
 failed search. The version with standard errors had converted 38% of the bytes after 106 s, when it was stopped. The host was too busy to compare latencies.
+
+## The first step of a new leader
+
+A new leader had no baselines, and its background work started at once. Every latency then counted as a slowdown against 0: after a zone's loss, the budget fell from 32 to 10 MiB/s and stayed there for 20 s.
+The first step with samples now sets a latency's baseline. In the simulation, the first 20 s average 159 to 168 MiB/s; two seeds had 85 and 44 before.
+
+The PUT signal has since become [a geometric mean](../log/write-tail-latency.md#the-fix).

@@ -23,10 +23,12 @@ These runs are `headline` with 4 million rows, 6 query nodes and 200 searches/s,
 
 | Build | Write p99, ms | Conversion, s |
 | --- | --- | --- |
-| Before | 526, 439 | 67, 76 |
+| Before | 526, 439, 500 | 67, 76, 74 |
 | Only the throttle, in a run whose echo had a p99 of 118 ms | 424 | 78 |
 | Only the copies | 367 | 68 |
-| Both | 324, 362 | 85, 98 |
+| Both | 324, 362, 384 | 85, 98, 95 |
+
+The conversions took 28% longer. In the trace of the second run, three of seven decreases were for the search latency, which this change does not touch, on a host whose echo had a p99 of 99 ms. `cold` was not run.
 
 ## CPU time
 

@@ -60,8 +60,8 @@ type pause struct {
 // NewController returns a controller without baselines.
 func NewController() *Controller {
 	return &Controller{rate: initialRate, stepsSinceDecrease: math.Inf(1), signals: [...]signal{
-		{name: "search latency", margin: 100},
-		{name: "PUT latency", margin: 12_000, measuresQueue: true},
+		{name: "search latency", margin: 100, needsBaseline: true},
+		{name: "PUT latency", margin: 12_000, measuresQueue: true, needsBaseline: true},
 		{name: "store errors", margin: 0.005, holdSteps: errorHoldSteps},
 	}}
 }

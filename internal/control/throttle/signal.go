@@ -29,6 +29,8 @@ type signal struct {
 	margin float64
 	// measuresQueue selects the geometric mean, which a queue raises and a few slow requests do not.
 	measuresQueue bool
+	// needsBaseline is set until the first step with samples, unless a baseline of 0 is plausible.
+	needsBaseline bool
 	// holdSteps is that of a pause that this signal causes.
 	holdSteps int
 	// floor is the lowest rate that this signal can cause.
@@ -60,8 +62,8 @@ func (s *signal) observeStep(samples Samples, floor float64, setsBaseline bool) 
 	change := min(math.Abs(mean-s.mean), (slowdownFactor-1)*s.baseline+s.margin+noiseFactor*s.noise)
 	s.mean, s.noise = mean, s.noise+noiseWeight*(change-s.noise)
 	switch {
-	case setsBaseline || s.isHigher(s.baseline, mean):
-		s.baseline, s.slowStepCount = mean, 0
+	case setsBaseline || s.needsBaseline || s.isHigher(s.baseline, mean):
+		s.baseline, s.slowStepCount, s.needsBaseline = mean, 0, false
 	case s.isHigher(mean, s.baseline):
 		s.slowStepCount++
 	default:

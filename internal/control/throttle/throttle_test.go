@@ -179,6 +179,17 @@ func TestControllerBacksOffWithinTwoSecondsAndRecovers(t *testing.T) {
 	}
 }
 
+func TestNewLeaderDoesNotTakeTheFirstLatenciesForASlowdown(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSimulation(seed)
+		s.demand, s.requiredRate = math.Inf(1), 8
+		s.controller.Step(Observation{GrantedBytes: initialRate, Limited: true})
+		throughput, _ := s.run(20 * time.Second)
+		t.Logf("seed %d: %.0f MiB/s", seed, throughput)
+		require.Greater(t, throughput, 60.0)
+	}
+}
+
 func TestLatencyWithAnotherCauseBecomesTheBaseline(t *testing.T) {
 	s := newSimulation(1)
 	s.startWork()
