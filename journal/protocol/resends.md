@@ -76,3 +76,10 @@ its own ID. Each written log stores it as it does a notice, no later than the wr
 
 A proxy's own retry carries the end that the proxy last saw, and waits only for the last 256 chunks if they reach back to it. If the owner's table
 lacks the ID and starts after that end, the outcome is unknown.
+
+## A resend completes a write that only some logs have
+
+A zone's loss killed a proxy and a log owner together, and 12 unkeyed writes failed with an unknown outcome. Their first attempts had reached only the other logs, so their rows were not all in place.
+
+The rows of a log without an equal write have never been applied, whether the call is a resend or new. The call now needs only the rows of the other logs in place, and then writes all of them. That write has the content hash,
+or a third attempt would apply the completed rows again. If a log does not answer the lookup, every row must still be in place.

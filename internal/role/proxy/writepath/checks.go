@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -67,13 +68,30 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 		logs = slices.DeleteFunc(logs, func(log uint32) bool { return o.findPart(log) == nil })
 	}
 	logs = o.listPossibleMatches(ctx, logs, o.request.ExcludedContentHashes...)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, log := range logs {
-		group.Go(func() error {
-			return o.findExcludedContent(ctx, wal.Request{Log: log, CollectionID: o.template.CollectionID})
+	errs := make([]error, len(logs))
+	var lookups sync.WaitGroup
+	for index, log := range logs {
+		lookups.Go(func() {
+			errs[index] = o.findExcludedContent(ctx, wal.Request{Log: log, CollectionID: o.template.CollectionID})
 		})
 	}
-	return group.Wait()
+	lookups.Wait()
+	var equalLogs []uint32
+	var lookupError error
+	for index, err := range errs {
+		if errors.Is(err, milvusapi.ErrEqualWrite) {
+			equalLogs = append(equalLogs, logs[index])
+		} else {
+			lookupError = cmp.Or(lookupError, err)
+		}
+	}
+	switch {
+	case len(equalLogs) == 0:
+		return lookupError
+	case lookupError != nil:
+		return milvusapi.ErrEqualWrite
+	}
+	return &milvusapi.EqualWriteError{Logs: equalLogs}
 }
 
 // revokeTokens keeps an earlier blind attempt that is in transit from being logged after a lookup.

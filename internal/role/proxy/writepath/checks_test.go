@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -102,6 +103,28 @@ func TestWriteWithAnExcludedContentHashOfAnyLogWritesNothing(t *testing.T) {
 	require.NoError(t, insertRow(1, 5))
 	require.NoError(t, insertRow(2, 0, 6))
 	assert.Equal(t, []float32{1, 1}, []float32{f.ReadValue(1), f.ReadValue(2)})
+}
+
+func TestEqualWriteErrorNamesTheLogsThatHaveOne(t *testing.T) {
+	f := startLogFixture(t)
+	w, shards := f.addWriter(), f.Collection.GetCollection().GetShards()
+	var keys [2]int64
+	for key := range int64(20) {
+		keys[shards[schema.FindShardIndex(shards, column.Cast[byte]([]int64{key}))].GetLog()] = key
+	}
+	upsertRows := func(excludedHashes []uint64, keys ...int64) error {
+		_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+			Collection:            f.Collection,
+			Mutation:              record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(1, keys...)},
+			ContentHash:           5,
+			ExcludedContentHashes: excludedHashes,
+		})
+		return err
+	}
+	require.NoError(t, upsertRows(nil, keys[1]))
+	require.Equal(t, &milvusapi.EqualWriteError{Logs: []uint32{1}}, upsertRows([]uint64{5}, keys[:]...))
+	require.NoError(t, upsertRows(nil, keys[0]))
+	require.Equal(t, &milvusapi.EqualWriteError{Logs: []uint32{0, 1}}, upsertRows([]uint64{5}, keys[:]...))
 }
 
 func TestKeyedDeleteFindsAFirstAttemptThatIsLoggedDuringItsRead(t *testing.T) {
