@@ -58,3 +58,20 @@ The query nodes used 1,150 µs per search meanwhile, against 630 afterwards, so 
 `verify` passed 30 of 30 fresh seeds with zone loss and delays among its faults.
 
 A zone that is silent, and not killed, was tried once: SIGSTOP for the leader's zone of 18 processes, at 1,000 searches/s. No search failed. Those on the stopped proxy waited 2 s for the balancer, and the longest write took 4.8 s.
+
+## The write stall
+
+The longest write of `zone` took 5.1 to 6.1 s. One small run on a busy host divided as follows:
+
+| Part | Time | Change |
+| --- | --- | --- |
+| The standby revokes the leader's lease | About 1.3 s | None. A refused connection would show a killed process sooner, but not a lost zone. |
+| The new leader loads the catalog | 0.4 s | None |
+| It waits until no node has connected for 400 ms | 0.45 s | That period now counts from each stream's arrival, so it overlaps the load. 0.1 s remain. |
+| The takeover: fence, validation and the previous lease | 1.3 and 2.1 s | If the previous owner is down, the ownership key changes directly after the fence, so the lease expires during the validation. |
+| Refusals, and the clients' backoff | About 2 s | A proxy sheds no write of a collection while one of its logs has no owner. Its memory limit still applies. |
+
+**Wrong guess.** We looked for the time in the takeover. The logs accepted writes after 4.1 s. But after 2.8 s the two remaining proxies had taken the waiting writes for an overload. They refused 5,126 attempts, also after the takeover, since each late completion lowered
+their limit, and an SDK's sixth retry comes after 3.6 s.
+
+The early write of the key counts only if a read after the validation still finds it, because the validation can lead to another etcd.

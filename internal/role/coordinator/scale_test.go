@@ -41,7 +41,10 @@ func BenchmarkPass(b *testing.B) {
 	for capability, count := range map[string]int{node.CapabilityQuery: 1000, node.CapabilityProxy: 16, node.CapabilityLog: 16} {
 		for index := range count {
 			registration := newRegistration(fmt.Sprint(capability, "-", index), 2, capability)
-			s.applyReport(s.openSession(registration), &seguepb.NodeReport{Registration: registration, Ready: true})
+			s.applyReport(
+				s.openSession(registration, time.Now()),
+				&seguepb.NodeReport{Registration: registration, Ready: true},
+			)
 		}
 	}
 	s.startTime = time.Now().Add(-maxSettlingPeriod)

@@ -352,7 +352,7 @@ func TestRegistrationCountsForPlacementOnlyAfterItsGateCheck(t *testing.T) {
 		host := c.getTerm().scheduler
 		registration := newRegistration("query-1", 1, node.CapabilityQuery)
 		registration.GateChecked = false
-		unchecked := host.openSession(registration)
+		unchecked := host.openSession(registration, time.Now())
 		host.applyReport(unchecked, &seguepb.NodeReport{Registration: registration, Ready: true})
 		time.Sleep(time.Second)
 		require.Len(c, host.ListReplicas(key.CollectionID, key.ShardID), 1)
@@ -379,6 +379,28 @@ func TestNewLeaderMovesTheLogsOfAnOwnerThatFailedWithItsPredecessor(t *testing.T
 			c,
 			slices.ContainsFunc(c.getDirective("log-1").GetLogs(), (*seguepb.LogAssignment).GetPreviousOwnerDown),
 		)
+	})
+}
+
+func TestQuietPeriodOfANewLeaderCountsFromTheArrivalOfEachStream(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		leaderID, standbyID := c.getCoordinatorIDs()
+		c.runLocked(func() {
+			c.extraRegistrations = append(c.extraRegistrations, c.nodes["log-0"].registration)
+			c.nodes[standbyID].bucket.SetInterceptor(func(_ context.Context, _ objstore.Request, apply func() error) error {
+				time.Sleep(100 * time.Millisecond)
+				return apply()
+			})
+		})
+		c.stopNode(leaderID)
+		c.stopNode("log-0")
+		time.Sleep(100 * time.Millisecond)
+		current, err := c.findLeader().getTerm(c.ctx)
+		require.NoError(c, err)
+		startTime := time.Now()
+		require.NoError(c, current.scheduler.waitUntilSettled(c.ctx))
+		require.InDelta(c, firstReportDelay, time.Since(startTime), float64(livenessCheckInterval))
 	})
 }
 

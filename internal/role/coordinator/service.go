@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,6 +18,7 @@ import (
 
 // Sync implements seguepb.CoordinatorServer.
 func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
+	arrivalTime := time.Now()
 	t, err := c.getTerm(stream.Context())
 	if err != nil {
 		return err
@@ -31,7 +33,7 @@ func (c *coordinator) Sync(stream seguepb.Coordinator_SyncServer) error {
 	if !feature.HasBaseline(first.GetRegistration()) {
 		return c.excludeNode(stream, first.GetRegistration())
 	}
-	session := t.scheduler.openSession(first.GetRegistration())
+	session := t.scheduler.openSession(first.GetRegistration(), arrivalTime)
 	syncutil.Notify(t.scheduler.listingRequested)
 	// Receiving has its own goroutine, so that a blocked Send does not make the node look silent.
 	received := make(chan error, 1)

@@ -17,7 +17,7 @@ func TestCancelledPermitIsNotAdoptedFromALaterReport(t *testing.T) {
 		registration, scheduler := newRegistration("proxy-2", 1, node.CapabilityProxy), c.getTerm().scheduler
 		report := &seguepb.NodeReport{Registration: registration, DrainPermitted: true}
 		reportPermit := func() (isPermitted bool) {
-			session := scheduler.openSession(registration)
+			session := scheduler.openSession(registration, time.Now())
 			scheduler.applyReport(session, report)
 			defer scheduler.closeSession(session)
 			return (<-session.directives).GetDrainPermitted()

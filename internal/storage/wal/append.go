@@ -76,6 +76,7 @@ func (l *logClient) fetchStatus() (*appendStatus, error) {
 	if status := l.getCachedStatus(); status != nil {
 		return status, nil
 	}
+	l.statusRequestTime.CompareAndSwap(nil, new(l.config.Clock()))
 	route := l.route.Load()
 	response, err := callOwner(
 		l.ctx,
@@ -85,7 +86,16 @@ func (l *logClient) fetchStatus() (*appendStatus, error) {
 		seguepb.LogClient.GetAppendStatus,
 		&seguepb.LogRequest{Log: l.bucket.log},
 	)
+	if err == nil {
+		l.statusRequestTime.Store(nil)
+	}
 	return l.storeStatus(route, response), err
+}
+
+// IsAwaitingOwner reports whether writes to the log wait for an owner that answers, as in a takeover.
+func (c *Client) IsAwaitingOwner(log uint32) bool {
+	requestTime := c.getLog(log).statusRequestTime.Load()
+	return requestTime != nil && c.config.Clock()-*requestTime >= statusMaxAge
 }
 
 // storeStatus caches an owner's answer; nil clears the cache.

@@ -144,7 +144,9 @@ type logClient struct {
 	bucket bucketLog
 	route  atomic.Pointer[route]
 
-	statusRequests    batcher[*appendStatus]
+	statusRequests batcher[*appendStatus]
+	// statusRequestTime is the clock value of the first status request since the last one that succeeded, or nil.
+	statusRequestTime atomic.Pointer[time.Duration]
 	readIndexRequests batcher[uint64]
 	// readIndexSamples is immutable, in request order, and written only by readIndexRequests.
 	readIndexSamples atomic.Pointer[[]readIndexSample]

@@ -13,9 +13,8 @@ import (
 // A fence can be lost. A successor therefore becomes active only if its fence has outlasted the predecessor's lease,
 // and an owner whose lease has expired looks for other signs of a successor.
 
-// holdFence waits for the stored end above the term's fence, and returns nil if that fence still exists after duration.
-func (t *term) holdFence(duration time.Duration) error {
-	deadline := time.Now().Add(duration)
+// holdFence waits for the stored end above the term's fence, and returns nil if that fence still exists at deadline.
+func (t *term) holdFence(deadline time.Time) error {
 	if !t.waitForFenceEnd() || !syncutil.Sleep(t.ctx, time.Until(deadline)) {
 		return t.ctx.Err()
 	}

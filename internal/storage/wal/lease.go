@@ -39,15 +39,32 @@ func parseKeyAddress(value []byte) string {
 	return string(address)
 }
 
+// keyWrite is a successful write of the ownership key, or zero.
+type keyWrite struct {
+	value      []byte
+	finishTime time.Time
+}
+
 // writeKey stores a value that is new in each attempt, so the key never returns to an earlier value.
-func (t *term) writeKey(ctx context.Context) error {
+func (t *term) writeKey(ctx context.Context) (keyWrite, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyWriteTimeout)
 	defer cancel()
-	err := t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), []byte(rand.Text()+" "+t.config.Address))
-	if err == nil {
-		syncutil.Notify(t.keyWritten)
+	value := []byte(rand.Text() + " " + t.config.Address)
+	if err := t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), value); err != nil {
+		return keyWrite{}, err
 	}
-	return err
+	return keyWrite{value, time.Now()}, nil
+}
+
+// isCurrentKey reports whether the etcd that is now in use has had the value of written since its time.
+func (t *term) isCurrentKey(written keyWrite) bool {
+	if written.value == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, keyWriteTimeout)
+	defer cancel()
+	value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+	return err == nil && bytes.Equal(value, written.value)
 }
 
 // confirmKey reads the ownership key and then probes the bucket. A successor changes the key after
@@ -58,9 +75,10 @@ func (t *term) confirmKey(mustWrite bool) error {
 	defer cancel()
 	for ; ; mustWrite = true {
 		if mustWrite {
-			if err := t.writeKey(ctx); err != nil {
+			if _, err := t.writeKey(ctx); err != nil {
 				return err
 			}
+			syncutil.Notify(t.keyWritten)
 		}
 		value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
 		if err != nil || t.isConfirmedKey(value) {

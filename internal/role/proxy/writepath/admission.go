@@ -53,6 +53,11 @@ func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func
 			a.queue.removeWrite(queued, time.Since(a.creationTime), byteCount)
 		}()
 	}
+	return a.runUnqueued(byteCount, write)
+}
+
+// runUnqueued is runWrite with only the limit of memory. The write's duration does not count as a sign of overload.
+func (a *writeAdmission) runUnqueued(byteCount int, write func() error) error {
 	if !a.inFlight.TryAcquire(byteCount) {
 		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
 			errWriteOverload, a.inFlight.Capacity)

@@ -29,6 +29,7 @@ var errWriteOverload = milvusapi.NewError(milvusapi.ErrUnavailable, "overload")
 // LogAppender is the part of wal.Client that writes.
 type LogAppender interface {
 	CheckAppend(ctx context.Context, log uint32) error
+	IsAwaitingOwner(log uint32) bool
 	AcquireToken(ctx context.Context, request *wal.Request) error
 	AppendInBatches(ctx context.Context, requests []*wal.Request) (areLogged bool)
 	AppendIf(ctx context.Context, request *wal.Request) (uint64, error)
@@ -132,6 +133,12 @@ func (o *writeOperation) runAdmitted(rows column.Batch, write func() error) erro
 	}
 	if o.request.MergeRows != nil {
 		weight += rows.Len() * schema.CountFixedRowBytes(o.request.Collection.GetCollection().GetSchema())
+	}
+	// A refusal shortens no takeover, and the client's backoff would outlast it.
+	if slices.ContainsFunc(o.request.Collection.GetCollection().GetShards(), func(shard *seguepb.Shard) bool {
+		return o.logs.IsAwaitingOwner(shard.GetLog())
+	}) {
+		return o.admission.runUnqueued(weight, write)
 	}
 	return o.admission.runWrite(o.template.CollectionID, weight, write)
 }

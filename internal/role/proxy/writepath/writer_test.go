@@ -43,6 +43,8 @@ type memoryLogs struct {
 
 func (l *memoryLogs) CheckAppend(_ context.Context, log uint32) error { return l.checkErrors[log] }
 
+func (*memoryLogs) IsAwaitingOwner(uint32) bool { return false }
+
 func (l *memoryLogs) addEvent(event string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
