@@ -74,4 +74,6 @@ The longest write of `zone` took 5.1 to 6.1 s. One small run on a busy host divi
 **Wrong guess.** We looked for the time in the takeover. The logs accepted writes after 4.1 s. But after 2.8 s the two remaining proxies had taken the waiting writes for an overload. They refused 5,126 attempts, also after the takeover, since each late completion lowered
 their limit, and an SDK's sixth retry comes after 3.6 s.
 
+With all three changes, one run on a host with a load of 90 had 21 retries, and no failed write. The log was active after 3.1 s, and the longest write took 4.3 s; the backlog took the rest. The changes were not measured separately.
+
 The early write of the key counts only if a read after the validation still finds it, because the validation can lead to another etcd.

@@ -28,6 +28,11 @@ Creating a chunk from its copy sends the same bytes with the same condition as i
 A first version stopped at a chunk that existed, taking it for the sign of a live owner. Another reader may just have restored it, with more lost chunks above. Its probe of the copy also added a round trip to each read
 index from the bucket, and one to a takeover; two tests on simulated time showed that. The probe now runs beside the others, and a successor reads the end's counter while it looks for the end, which saves three round trips.
 
+## Repair
+
+An independent tester (a model) found that a repair gave up chunks below the stored end although their copies were intact. It now uses a copy whose owner fits the neighboring chunks. If a fence follows, the lost object may have been another owner's fence,
+so that remedy counts as a loss: the replicas reload, and the plan says why. For the same reason it needs an operator.
+
 ## The model
 
 `chunk_copy_model_test.go` follows three rows through late PUTs, a reader, a successor and one loss of any set of chunks. Its 1,137,815 states lose and duplicate no row, and each of four rules is needed.
@@ -41,4 +46,4 @@ With one write per key and second, one client's upserts had a median of 13 ms, a
 
 ## Tests that changed
 
-Six tests of the stored end now make the copies fail, and keep their assertions. Two tests of latency expect one PUT less, and one of trimming counts the DELETEs of the copies.
+Six tests of the stored end and five of repairs now lack the copies, and keep their assertions. Two tests of latency expect one PUT less, and one of trimming counts the DELETEs of the copies.

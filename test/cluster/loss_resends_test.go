@@ -39,7 +39,9 @@ func TestKeyedResendAcrossARepairWithALossWritesNothing(t *testing.T) {
 	c.killNodes(localcluster.RoleStream)
 	chunks, err := objstore.List(c.ctx, c.store, catalog.LogsPrefix, "", 0)
 	require.NoError(t, err)
-	for _, object := range chunks {
+	copies, err := objstore.List(c.ctx, c.store, catalog.ChunkCopiesPrefix, "", 0)
+	require.NoError(t, err)
+	for _, object := range append(chunks, copies...) {
 		if savedObjects[object.Key] == nil {
 			c.replaceObject(object.Key, []byte("corrupt"))
 		}

@@ -388,10 +388,12 @@ func TestQuietPeriodOfANewLeaderCountsFromTheArrivalOfEachStream(t *testing.T) {
 		leaderID, standbyID := c.getCoordinatorIDs()
 		c.runLocked(func() {
 			c.extraRegistrations = append(c.extraRegistrations, c.nodes["log-0"].registration)
-			c.nodes[standbyID].bucket.SetInterceptor(func(_ context.Context, _ objstore.Request, apply func() error) error {
-				time.Sleep(100 * time.Millisecond)
-				return apply()
-			})
+			c.nodes[standbyID].bucket.SetInterceptor(
+				func(_ context.Context, _ objstore.Request, apply func() error) error {
+					time.Sleep(100 * time.Millisecond)
+					return apply()
+				},
+			)
 		})
 		c.stopNode(leaderID)
 		c.stopNode("log-0")

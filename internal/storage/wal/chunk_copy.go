@@ -93,19 +93,43 @@ func (b bucketLog) restoreLastChunks(ctx context.Context, end uint64) (uint64, e
 	return end, nil
 }
 
-// restoreChunk reports whether the key of sequence is occupied afterwards. It ignores a corrupt copy, and one whose
-// owner did not write the previous chunk, which a successor of a release without copies can have replaced.
-func (b bucketLog) restoreChunk(ctx context.Context, sequence uint64) (bool, error) {
+// readCopy returns a nil object for a copy that is absent or corrupt, and for one whose owner did not write the
+// previous chunk, which a successor of a release without copies can have replaced.
+func (b bucketLog) readCopy(ctx context.Context, sequence uint64) (object []byte, _ storedChunk, _ error) {
 	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkCopyKey(b.log, sequence))
 	if err != nil {
-		return false, ignoreDamage(err)
+		return nil, storedChunk{}, ignoreDamage(err)
 	}
-	index, _, err := chunk.Decode(object)
+	index, records, err := chunk.Decode(object)
 	if err != nil || b.checkLocation(index, sequence) != nil {
-		return false, ignoreDamage(err)
+		return nil, storedChunk{}, ignoreDamage(err)
 	}
 	previous, err := b.readOptionalIndex(ctx, sequence-1)
 	if err != nil || previous != nil && previous.OwnerNonce != index.OwnerNonce {
+		return nil, storedChunk{}, err
+	}
+	return object, storedChunk{index, records, len(object)}, nil
+}
+
+// planCopy returns a replacement without data unless the faulty chunk has a copy that fits its neighbors.
+func (b bucketLog) planCopy(ctx context.Context, fault Fault, successor *chunk.Index) (replacement, error) {
+	object, copied, err := b.readCopy(ctx, fault.Sequence)
+	if object == nil || checkSuccessor(copied.index, successor) != nil {
+		return replacement{}, err
+	}
+	planned := replacement{fault: fault, data: object}
+	planned.remedy = fmt.Sprintf("all of its %d rows are saved from its copy", countRows(copied.records))
+	// Only a later chunk of the same owner proves that no fence has taken the key. Replicas must otherwise reload.
+	if planned.losesData = successor.OwnerNonce != copied.index.OwnerNonce; planned.losesData {
+		planned.remedy += "; if the lost object was a fence instead, this applies writes whose outcome was unknown"
+	}
+	return planned, nil
+}
+
+// restoreChunk reports whether the key of sequence is occupied afterwards.
+func (b bucketLog) restoreChunk(ctx context.Context, sequence uint64) (bool, error) {
+	object, _, err := b.readCopy(ctx, sequence)
+	if object == nil {
 		return false, err
 	}
 	err = objstore.Create(ctx, b.store, catalog.FormatChunkKey(b.log, sequence), object, nil)

@@ -139,14 +139,10 @@ func TestCopyOfAFencedOwnerDoesNotReplaceALostFence(t *testing.T) {
 		c.readIndex(reader)
 		previous.kill()
 		c.startOwner("b", Limits{}).kill()
-		fence, _, err := bucketLog{c.store, c.catalog, testLog}.readIndex(c.ctx, firstSequence)
-		require.NoError(c, err)
-		identity := chunk.Identity{Log: testLog, Sequence: 2, OwnerNonce: fence.OwnerNonce}
-		object, _ := chunk.EncodeData(identity, []chunk.RequestID{{1}}, makeRequest(1, 2, false).GetRecords())
-		c.replaceObject(catalog.FormatChunkCopyKey(testLog, 2), object)
+		c.storeCopyOfFirstOwner(2)
 		c.replaceObject(formatTestKey(2), nil)
 		require.EqualValues(c, 3, c.readIndex(reader))
-		_, _, err = c.store.Get(c.ctx, formatTestKey(2))
+		_, _, err := c.store.Get(c.ctx, formatTestKey(2))
 		require.ErrorIs(c, err, objstore.ErrNotFound)
 	})
 }
@@ -215,4 +211,46 @@ func TestTrimDeletesTheCopiesOfTrimmedChunks(t *testing.T) {
 		c.trimLog(4)
 		require.Equal(c, []bool{false, false, true}, []bool{c.hasCopy(2), c.hasCopy(3), c.hasCopy(4)})
 	})
+}
+
+func TestRepairSavesTheChunksBelowTheStoredEndFromTheirCopies(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		owner := c.startOwner("a", Limits{})
+		c.appendValues("2", "3", "4", "5")
+		time.Sleep(2 * endInterval)
+		owner.kill()
+		c.replaceObject(formatTestKey(2), []byte("corrupt"))
+		c.replaceObject(formatTestKey(4), nil)
+		c.replaceObject(formatTestKey(5), nil)
+		c.requireRefusal(c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 1)), 2)
+		var losesData []bool
+		for _, damage := range c.repairLog() {
+			require.Contains(c, damage.GetRemedy(), "all of its 2 rows are saved from its copy")
+			losesData = append(losesData, damage.GetLosesData())
+		}
+		require.Equal(c, []bool{false, false, true}, losesData, "a fence follows the last one")
+		require.Equal(c, []string{"2", "3", "4", "5"}, c.readValues())
+	})
+}
+
+func TestRepairIgnoresTheCopyOfAFencedOwner(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startOwner("a", Limits{}).kill()
+		second := c.startOwner("b", Limits{})
+		c.appendValues("x")
+		second.kill()
+		c.storeCopyOfFirstOwner(2)
+		c.replaceObject(formatTestKey(2), nil)
+		c.requireRefusal(c.startOwnerOfShards("c", Limits{}, makeShard(testCollection, 1)), 2)
+		c.repairLog()
+		require.Equal(c, []string{"x"}, c.readValues())
+	})
+}
+
+func (c *testCluster) storeCopyOfFirstOwner(sequence uint64) {
+	fence, _, err := bucketLog{c.store, c.catalog, testLog}.readIndex(c.ctx, firstSequence)
+	require.NoError(c, err)
+	identity := chunk.Identity{Log: testLog, Sequence: sequence, OwnerNonce: fence.OwnerNonce}
+	object, _ := chunk.EncodeData(identity, []chunk.RequestID{{1}}, makeRequest(1, 2, false).GetRecords())
+	c.replaceObject(catalog.FormatChunkCopyKey(testLog, sequence), object)
 }

@@ -406,6 +406,7 @@ func TestDamagedLogRefusesReadsAndWritesUntilItIsRepaired(t *testing.T) {
 			t.Run(fmt.Sprintf("%s at %d", name, sequence), func(t *testing.T) {
 				runCluster(t, func(c *testCluster) {
 					first := c.startOwner("a", Limits{})
+					first.copiesFail.Store(true)
 					values := c.appendNumbers(chunkCount)
 					first.kill()
 					damaged := makeObject(sequence, c.readObject(formatTestKey(sequence)))
@@ -445,6 +446,7 @@ func TestRepairSavesIntactSectionsAndRecognizesAFence(t *testing.T) {
 		c.appendValues("2")
 		first.kill()
 		second := c.startOwner("b", Limits{})
+		second.copiesFail.Store(true)
 		c.appendValues("4")
 		second.appendMixedChunk(NewRequestID())
 		c.appendValues("6", "7", "8")
@@ -516,7 +518,7 @@ func TestDamagedLogResumesWithoutRepairIfNothingIsLost(t *testing.T) {
 
 func TestFollowerOfALostChunkSeesTheRefusalBeforeTheRepair(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwnerOfShards("a", Limits{TailBytes: 1}, makeShard(testCollection, 1))
+		c.startOwnerOfShards("a", Limits{TailBytes: 1}, makeShard(testCollection, 1)).copiesFail.Store(true)
 		follower := c.startFollower(c.client, testSelector, 1)
 		c.waitForValues(follower, c.appendValues("2", "3", "4"))
 		time.Sleep(10 * time.Second)

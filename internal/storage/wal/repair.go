@@ -184,6 +184,9 @@ func (t *term) planReplacements(ctx context.Context, faults []Fault) ([]replacem
 		var isInMemory bool
 		replacements[i], isInMemory = t.planRestoration(fault)
 		if !isInMemory {
+			replacements[i], err = t.bucket.planCopy(ctx, fault, successor)
+		}
+		if err == nil && replacements[i].data == nil {
 			replacements[i], err = t.bucket.planSalvage(ctx, fault, successor)
 		}
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 func TestOwnerReplacesNoChunkThatThePlanLacks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		first := c.startOwner("a", Limits{})
+		first.copiesFail.Store(true)
 		c.appendNumbers(6)
 		first.kill()
 		c.replaceObject(formatTestKey(3), nil)
