@@ -23,4 +23,7 @@ The tests are `TestShutdownServesNodeDeletesByKeyAndDefersThoseByFilter` and `Te
 
 **Cost.** A write that starts late has as little as 2 s before the drain ends its connection.
 
-**Remains.** Deletes by filter and catalog changes still wait (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`).
+**Long calls.** That rule dates from a drain of 8 s. [Since it lasts up to a minute](bug-822-drain-interrupts-slow-calls.md), any call starts while over 30 s remain, and the connection serves others beside it
+(`TestShutdownWithEnoughTimeServesLongCallsAndTheCallsBesideThem`). Long calls that always overlap now delay a restart by those 30 s. The run with Node was not repeated.
+
+**Remains.** In a drain's last 30 s, deletes by filter and catalog changes still wait (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`).

@@ -235,6 +235,25 @@ func TestLongCallIsDeferredOnlyIfItHasBegunDuringAShutdown(t *testing.T) {
 	require.Equal(t, http2.ErrCodeRefusedStream, reset.ErrCode)
 }
 
+func TestShutdownWithEnoughTimeServesLongCallsAndTheCallsBesideThem(t *testing.T) {
+	for _, isShort := range []bool{false, true} {
+		f := newFixtureWithTraits(t, map[string]MethodTraits{echoMethod: {IsShort: isShort}})
+		f.startShutdown(time.Hour)
+		for _, streamID := range []uint32{3, 5} {
+			f.startCall(streamID)
+			require.Subset(t, []string{"PING", "ACK"}, f.exchangePing())
+			require.True(t, f.isCallOpen(streamID))
+			require.False(t, DeferLongCall((<-f.started).GetContext()))
+			require.NoError(t, f.WriteRSTStream(streamID-2, http2.ErrCodeCancel))
+			f.flushFrames()
+			require.Eventually(t, func() bool { return !f.isCallOpen(streamID - 2) }, testTimeout, time.Millisecond)
+		}
+		f.finishCall()
+		require.EqualValues(t, 5, waitForFrame[*http2.GoAwayFrame](f.frameClient).LastStreamID)
+		require.Equal(t, "0", f.waitForStatus())
+	}
+}
+
 func TestShortCallsDoNotProlongAShutdown(t *testing.T) {
 	traits := map[string]MethodTraits{echoMethod: {IsShort: true}}
 	f := newFixtureWithTraits(t, traits)

@@ -19,6 +19,8 @@ const (
 	maxFailedCallCount = 8
 	// shortCallDuration is the time that a shutdown must have left to start a call with MethodTraits.IsShort.
 	shortCallDuration = 2 * time.Second
+	// longCallDuration is the same for any other call.
+	longCallDuration = 30 * time.Second
 )
 
 // The payloads of the server's PINGs.
@@ -53,6 +55,7 @@ type lifetime struct {
 	// failedCallCount counts the failures in drainAwaitingIdle since the last success without MayBeLocal.
 	failedCallCount int
 	// lastAwaitedID is lastStreamID at the start of the shutdown, or when failedCallCount reached its limit.
+	// tryAwaitLongCall raises it.
 	lastAwaitedID uint32
 	// shutdownDeadline is zero for a shutdown without a timeout.
 	shutdownDeadline time.Time
@@ -158,7 +161,7 @@ func (s *session) announceDrain() {
 	s.goAwayTimer = s.runAfter(goAwayTimeout, s.refuseNewStreams)
 }
 
-// startShutdown starts a drain that overlapping calls cannot prolong.
+// startShutdown starts a drain that overlapping short calls cannot prolong.
 func (s *session) startShutdown(deadline time.Time) {
 	s.startDrain()
 	if s.drain == drainAwaitingIdle {
@@ -182,12 +185,23 @@ func (s *session) canServeShortCalls() bool {
 
 // openOrDeferStream starts no call that the shutdown's deadline is likely to interrupt.
 func (s *session) openOrDeferStream(frame *http2.MetaHeadersFrame) {
-	if method := s.server.methods[findHeader(frame.Fields, ":path")]; method != nil && method.traits.IsShort {
+	method := s.server.methods[findHeader(frame.Fields, ":path")]
+	if method != nil && method.traits.IsShort || s.tryAwaitLongCall(frame.StreamID) {
 		s.lastStreamID = frame.StreamID
 		s.openStream(frame)
 		return
 	}
 	s.deferStream(frame.StreamID)
+}
+
+// tryAwaitLongCall treats a call as if it had preceded the shutdown, if longCallDuration remains. Later calls are then
+// served beside it.
+func (s *session) tryAwaitLongCall(streamID uint32) bool {
+	if time.Until(s.shutdownDeadline) <= longCallDuration || !s.canServeShortCalls() {
+		return false
+	}
+	s.lastAwaitedID = max(s.lastAwaitedID, streamID)
+	return true
 }
 
 // deferStream refuses a stream after the GOAWAY. Before that, the client would repeat its call on this connection.
@@ -196,7 +210,7 @@ func (s *session) deferStream(streamID uint32) {
 }
 
 // DeferLongCall is for a handler of a method with MethodTraits.IsShort whose request proves long. The handler must
-// have had no effect. If the call has begun during a shutdown, DeferLongCall cancels ctx and returns true: the
+// have had no effect. If a shutdown cannot wait for the call, DeferLongCall cancels ctx and returns true: the
 // response is discarded, and the stream is refused after the GOAWAY.
 func DeferLongCall(ctx context.Context) (isDeferred bool) {
 	call := FindCall(ctx)
@@ -206,7 +220,7 @@ func DeferLongCall(ctx context.Context) (isDeferred bool) {
 	s := call.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isDeferred = s.drain == drainDeferringGoAway && call.id > s.lastAwaitedID
+	isDeferred = s.drain == drainDeferringGoAway && call.id > s.lastAwaitedID && !s.tryAwaitLongCall(call.id)
 	if isDeferred && !call.isClosed {
 		s.deferStream(call.id)
 		call.abortCall()
