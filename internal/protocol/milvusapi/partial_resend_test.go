@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -20,6 +21,8 @@ import (
 // twoLogBackend has one shard in each of two logs, and delivers no response.
 type twoLogBackend struct {
 	*rowBackend
+	// stateMutex is held by Write, and by the test between its calls.
+	stateMutex sync.Mutex
 	logsByHash map[uint64]map[uint32]bool
 	// isSecondLogDown makes a write reach only log 0.
 	isSecondLogDown bool
@@ -33,6 +36,8 @@ var twoLogShards = []*seguepb.Shard{
 func findTestLog(key []byte) uint32 { return uint32(schema.FindShardIndex(twoLogShards, key)) }
 
 func (b *twoLogBackend) Write(ctx context.Context, request *WriteRequest) (WriteResult, error) {
+	b.stateMutex.Lock()
+	defer b.stateMutex.Unlock()
 	request.Collection.Collection.Shards = twoLogShards
 	for _, hash := range request.ExcludedContentHashes {
 		if logs := b.logsByHash[hash]; logs != nil {
@@ -65,7 +70,10 @@ func TestResendCompletesAWriteThatOnlySomeLogsHave(t *testing.T) {
 		_, rows := newRowServer(t, false)
 		backend := &twoLogBackend{rowBackend: rows, logsByHash: map[uint64]map[uint32]bool{}, isSecondLogDown: true}
 		server := NewServer(backend)
+		backend.stateMutex.Lock()
 		sendUpsert := func() error {
+			backend.stateMutex.Unlock()
+			defer backend.stateMutex.Lock()
 			client := reconnectSDK(t, server, "grpc-python")
 			ids := &schemapb.ScalarField{
 				Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: keys[:]}},
