@@ -77,3 +77,8 @@ One run each at 400 searches/s, on a host with a load average near 100, so the l
 
 **The added CPU time remains.** About 200 µs per search are system time for 11 to 14 direct reads, 16 µs each on this virtual disk. Each shard reads the vectors and the strings of its own 10 hits, of which the proxy keeps a third.
 Only a second round of calls for the final hits would remove those reads; it was not built. The full scenario then needs about 75,000 reads per second from the host's disk, which gave 87,000 at a depth of 48.
+
+One further run had the upgrade, two replicas, 600 searches/s and all five changes, under a load average of 100 to 200. It was valid, and its resident size was 1.01 times the limit; the drops now start at 95%.
+A node lost its merged index or its ordered codes for some seconds after the limit fell, when an allocation of 1 MiB was refused. Its indexes took 400 of the 672 MiB that they may use, so no rebuild could hold both copies.
+And the refusal of a flush's small index discarded the large one too. An index that is being rebuilt or extended now does not count, up to 15% of the limit.
+`TestReadsAreCorrectAfterAnyRefusedAllocation` now fills the heap to 65% instead of 40%, so that the same allocations are still refused.

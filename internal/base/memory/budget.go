@@ -38,6 +38,8 @@ const (
 	mebibyte                                  = 1 << 20
 	// contiguousCapacityFactor is the assumed ratio of the heap's free memory to its largest free range.
 	contiguousCapacityFactor = 5
+	// maxReplacementPercent bounds what replacements add to Optional, and leaves a margin to Required.
+	maxReplacementPercent Priority = 15
 )
 
 // Budget admits large allocations by the measured size of the heap, so what they retain needs no accounting. It is safe
@@ -58,6 +60,8 @@ type Budget struct {
 	// reservedBytes is the demand of the running allocations. finished is closed when the next of them ends.
 	reservedBytes int64
 	finished      chan struct{}
+	// replacedBytes is the sum of the unfinished calls of BeginReplacement.
+	replacedBytes int64
 	// collectionTime is the start of the last collection, or zero if an allocation has ended since.
 	collectionTime time.Time
 }
@@ -119,6 +123,9 @@ func (b *Budget) CheckCapacity(priority Priority, demandBytes int64) error {
 
 func (b *Budget) checkCapacityLocked(priority Priority, demandBytes int64) error {
 	limitBytes := b.GetHeapLimitBytes(priority)
+	if priority == Optional {
+		limitBytes += min(b.replacedBytes, b.GetHeapLimitBytes(maxReplacementPercent))
+	}
 	hasCapacity := func() bool { return b.ReadHeapBytes()+b.reservedBytes+demandBytes <= limitBytes }
 	if hasCapacity() {
 		return nil
@@ -218,6 +225,23 @@ func RunAllocation(ctx context.Context, priority Priority, demandBytes int, allo
 		b.evictFor(0)
 	}
 	return allocate()
+}
+
+// BeginReplacement states that Optional structures of sizeBytes are being rebuilt or extended. Until end is called, they
+// do not count against Optional allocations, so a structure that fits can also be kept current. That does not apply
+// under RLIMIT_DATA, which counts the heap's peak permanently.
+func BeginReplacement(ctx context.Context, sizeBytes int) (end func()) {
+	b, _ := ctx.Value(budgetKey{}).(*Budget)
+	if b == nil || sizeBytes == 0 || b.GetFragmentationBytes != nil && b.GetFragmentationBytes() > 0 {
+		return func() {}
+	}
+	addBytes := func(byteCount int) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.replacedBytes, b.collectionTime = b.replacedBytes+int64(byteCount), time.Time{}
+	}
+	addBytes(sizeBytes)
+	return func() { addBytes(-sizeBytes) }
 }
 
 // CheckContiguousCapacity is Budget.CheckContiguousCapacity of the budget of ctx, if it has one.

@@ -29,7 +29,7 @@ type Usage struct {
 	OwnBytes uint64
 	// MappableBytes is what RLIMIT_DATA leaves for an allocation that fits into no free part of the heap.
 	MappableBytes uint64
-	// ExcessBytes is the resident size, mapped files included, above the limit of LimitFileVariable.
+	// ExcessBytes is the resident size, mapped files included, above 95% of the limit of LimitFileVariable.
 	ExcessBytes uint64
 	// FragmentationBytes is the part of LimitBytes that is left to the free parts of the heap, which only RLIMIT_DATA
 	// counts. An Essential allocation may use it.

@@ -13,6 +13,9 @@ import (
 // During an import, about 1/fragmentationDivisor of the mapped heap is free.
 const fragmentationDivisor = 4
 
+// excessMarginDivisor gives the part of a limit that is left to the growth between two polls.
+const excessMarginDivisor = 20
+
 // readUsage ignores a limit that cannot be read.
 func readUsage() Usage {
 	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
@@ -31,7 +34,7 @@ func readUsage() Usage {
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
 	if limitBytes, err := readLimitFile(os.Getenv(LimitFileVariable)); err == nil {
-		usage.ExcessBytes = status.VmRSS - min(limitBytes, status.VmRSS)
+		usage.ExcessBytes = status.VmRSS - min(limitBytes-limitBytes/excessMarginDivisor, status.VmRSS)
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
 	var dataLimit unix.Rlimit

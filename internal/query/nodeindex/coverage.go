@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
@@ -152,6 +153,8 @@ func (s *partSet) coverRows(ctx context.Context, list []*Merged, needed *needs) 
 func adaptList(ctx context.Context, list []*Merged, previous, next []*shard.View, needed *needs) ([]*Merged, error) {
 	var result []*Merged
 	previousSets := listPartSets(previous)
+	// A refusal would discard list, however small the allocation.
+	defer memory.BeginReplacement(ctx, estimateListBytes(list, needed))()
 	err := runGuarded(slices.Concat(previous, next), func() error {
 		for _, set := range listPartSets(next) {
 			adapted, err := set.adaptMerged(ctx, set.selectMerged(list), findPartSet(previousSets, set.key), needed)

@@ -91,6 +91,7 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	if x.startingCount.Load() > 0 {
 		ctx = preempt.WithConcurrency(ctx, start.selectConcurrency())
 	}
+	defer memory.BeginReplacement(ctx, start.estimateStaleBytes(x.uses.getNeeds(), ratio))()
 	var list []*Merged
 	err := runGuarded(start.views, func() (err error) {
 		list, err = rebuildStale(ctx, start, x.uses.getNeeds(), ratio)

@@ -72,13 +72,38 @@ func TestReplicaWithoutMemoryForNodeIndexesAnswersReads(t *testing.T) {
 	c.checkReads(replica)
 }
 
+func TestAMergedIndexThatFillsTheMemoryOfIndexesCanBeRebuilt(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.loadWithoutUpdates()
+	c.updateIndex(replica)
+	c.writeChunk(testWrite{record.Delete, makeKeyRange(0, segmentKeyCount)})
+	c.applyLog(replica, c.getEndSequence())
+	ctx := newBudgetContext(t, func() memory.Priority { return memory.Optional })
+	require.NoError(t, c.indexes[replica].Update(ctx, replica))
+	require.Equal(t, []int{5 * segmentKeyCount}, listRowCounts(replica))
+	require.ErrorIs(t, memory.RunAllocation(ctx, memory.Optional, 1, func() error { return nil }), memory.ErrExhausted)
+	c.checkReads(replica)
+}
+
+func TestAMergedIndexThatFillsTheMemoryOfIndexesSurvivesAFlush(t *testing.T) {
+	c := newSegmentedCluster(t)
+	replica := c.loadWithoutUpdates()
+	c.updateIndex(replica)
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	c.flushLog(c.getEndSequence())
+	ctx := newBudgetContext(t, func() memory.Priority { return memory.Optional })
+	require.NoError(t, c.loadLatestUnder(ctx, replica))
+	require.Equal(t, []int{6 * segmentKeyCount, 10}, listRowCounts(replica))
+	c.checkReads(replica)
+}
+
 // A merged index that has only some rows of a segment must not outlive the refusal of the index of the others.
 func TestReadsAreCorrectAfterAnyRefusedAllocation(t *testing.T) {
 	c := newSegmentedCluster(t)
 	replica, random := c.newReplicaWithoutUpdates(), rand.New(rand.NewPCG(1, 2))
 	refusals := make(chan memory.Priority, 1<<14)
 	for range cap(refusals) {
-		refusals <- memory.Optional * memory.Priority(random.IntN(2))
+		refusals <- memory.Required * memory.Priority(random.IntN(2))
 	}
 	ctx := newBudgetContext(t, func() memory.Priority { return <-refusals })
 	for round := range 16 {

@@ -1,0 +1,36 @@
+package nodeindex
+
+import "github.com/segue-db/segue/internal/format/rabitq"
+
+// estimateStaleBytes returns the heap of the merged indexes that rebuildStale replaces.
+func (g group) estimateStaleBytes(needed *needs, ratio int) (byteCount int) {
+	for _, set := range listPartSets(g.views) {
+		list := set.selectMerged(g.listMerged())
+		byteCount += estimateListBytes(list[len(set.removeStale(list, ratio)):], needed)
+	}
+	return byteCount
+}
+
+func estimateListBytes(list []*Merged, needed *needs) (byteCount int) {
+	for _, merged := range list {
+		byteCount += merged.estimateBytes(needed)
+	}
+	return byteCount
+}
+
+// estimateBytes returns the heap of m, with its copied columns, scalar indexes and ordered codes.
+func (m *Merged) estimateBytes(needed *needs) int {
+	index := m.Source.Index
+	byteCount := rabitq.GetCodesSize(index.RowCount(), index.Codebook().Dimension()) + index.RowCount()*originRowBytes
+	for _, values := range m.Table.Columns {
+		byteCount += len(values.Data)
+	}
+	m.Table.VisitIndexMemory(func(data []byte) { byteCount += len(data) })
+	for _, target := range needed.listSearchedTargets() {
+		if sketch, _ := m.Table.FindSketch(target); sketch != nil && GetOrderedCodes(sketch) != nil {
+			_, bucketCount := sketch.GetBuckets()
+			byteCount += index.GetOrderedBytes(bucketCount)
+		}
+	}
+	return byteCount
+}
