@@ -201,10 +201,15 @@ func (s *Selection) PrefetchRow(row uint32) {
 	}
 	// The last bit of a ColumnSet names no single column.
 	for set := uint64(s.undecidedColumns) << 1 >> 1; set != 0; set &= set - 1 {
-		if values := &s.columns[bits.TrailingZeros64(set)]; values.Width > 0 {
-			simd.PrefetchValue(&values.Data[int(row)*values.Width])
-		} else {
-			simd.PrefetchValue(&values.Offsets[row])
-		}
+		s.PrefetchValue(bits.TrailingZeros64(set), row)
+	}
+}
+
+// PrefetchValue starts loading a value of a column that the program reads.
+func (s *Selection) PrefetchValue(columnIndex int, row uint32) {
+	if values := &s.columns[columnIndex]; values.Width > 0 {
+		simd.PrefetchValue(&values.Data[int(row)*values.Width])
+	} else {
+		simd.PrefetchValue(&values.Offsets[row])
 	}
 }

@@ -92,12 +92,15 @@ func (h *boundHeap) offerBound(bound float32) {
 		h.bounds[index] = bound
 		return
 	}
-	bounds := h.bounds
-	if !(bound < bounds[0]) {
-		return
+	if bound < h.bounds[0] {
+		h.siftDown(0, bound)
 	}
-	index = 0
-	for child := 1; child < len(bounds); index, child = child, 2*child+1 {
+}
+
+// siftDown replaces bounds[index] with a lower bound.
+func (h *boundHeap) siftDown(index int, bound float32) {
+	bounds := h.bounds
+	for child := 2*index + 1; child < len(bounds); index, child = child, 2*child+1 {
 		if child+1 < len(bounds) && bounds[child+1] > bounds[child] {
 			child++
 		}

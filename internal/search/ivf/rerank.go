@@ -29,6 +29,7 @@ var noCodeBound = float32(math.NaN())
 // collector is the one top-k of a search.
 type collector struct {
 	hits hitHeap
+	quotaCollector
 	// upperBounds holds the best exact distances and refined upper bounds, one per row.
 	upperBounds boundHeap
 	finalists   []finalist
@@ -69,6 +70,7 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount)
 	c.clearFinalists()
+	c.resetQuotas()
 	c.foundCount = 0
 	c.overestimated = c.overestimated[:0]
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
@@ -81,22 +83,29 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 	c.threshold, c.belowRangeCount = threshold, 0
 }
 
-func (c *collector) addUpperBound(distance, codeBound float32) {
-	if codeBound > distance {
-		distance = codeBound
+func (s *Searcher) addUpperBound(entry *hitEntry, distance float32) {
+	if s.query.Quota != nil {
+		s.addQuotaBound(entry.Hit, distance)
+		return
 	}
-	c.upperBounds.offerBound(distance)
-	if c.foundCount++; c.foundCount >= c.hits.capacity {
-		c.threshold = min(c.threshold, c.upperBounds.bounds[0])
+	if entry.codeBound > distance {
+		distance = entry.codeBound
+	}
+	s.upperBounds.offerBound(distance)
+	if s.foundCount++; s.foundCount >= s.hits.capacity {
+		s.threshold = min(s.threshold, s.upperBounds.bounds[0])
 	}
 }
 
-func (c *collector) addHit(entry hitEntry) {
-	if entry.codeBound > entry.Distance {
-		c.overestimated = append(c.overestimated, entry)
-		return
+func (s *Searcher) addHit(entry hitEntry) {
+	switch {
+	case s.query.Quota != nil:
+		s.addQuotaHit(entry.Hit)
+	case entry.codeBound > entry.Distance:
+		s.overestimated = append(s.overestimated, entry)
+	default:
+		s.hits.offerEntry(entry)
 	}
-	c.hits.offerEntry(entry)
 }
 
 // addOverestimated adds the overestimated rows that a search in the order of the code bounds would have scored. Whether
@@ -143,7 +152,7 @@ func (s *Searcher) scoreRow(entry hitEntry, vector []float32) {
 		s.belowRangeCount++
 	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
 	case entry.Distance <= s.threshold:
-		s.addUpperBound(entry.Distance, entry.codeBound)
+		s.addUpperBound(&entry, entry.Distance)
 		s.addHit(entry)
 	}
 }
@@ -188,7 +197,7 @@ func (s *Searcher) rerankRow(p *plan, entry hitEntry, row *storedRow) {
 	}
 	lower, upper := distance-maxError, distance+maxError
 	switch isBounded := simd.IsFinite(upper - lower); {
-	case isBounded && lower > s.threshold:
+	case isBounded && (lower > s.threshold || s.query.Quota != nil && s.exceedsQuota(entry.Source, entry.Row, lower)):
 	case isBounded && upper < s.minDistance:
 		s.belowRangeCount++
 	case !isBounded || s.query.MinDistance != nil || s.hasMaxDistance:
@@ -198,7 +207,7 @@ func (s *Searcher) rerankRow(p *plan, entry hitEntry, row *storedRow) {
 		}
 		s.scoreRow(entry, vector)
 	default:
-		s.addUpperBound(upper, entry.codeBound)
+		s.addUpperBound(&entry, upper)
 		entry.Distance = lower
 		if s.finalists = append(s.finalists, finalist{entry, vector}); len(s.finalists) >= 8*s.hitCount+64 {
 			s.scoreFinalists()
@@ -222,7 +231,7 @@ func (s *Searcher) scoreFinalists() {
 	}
 	s.addFinalists(s.finalists[:count])
 	// A search that prunes at fewer rows than it returns fills its hits with the next best ones.
-	if rest := s.finalists[count:]; len(s.hits.entries)+len(s.overestimated) < s.hits.capacity {
+	if rest := s.finalists[count:]; s.query.Quota == nil && len(s.hits.entries)+len(s.overestimated) < s.hits.capacity {
 		slices.SortFunc(rest, func(left, right finalist) int { return cmp.Compare(left.Distance, right.Distance) })
 		s.addFinalists(rest[:min(len(rest), s.hits.capacity-len(s.hits.entries))])
 	}

@@ -167,7 +167,10 @@ func (s *Searcher) runRounds() (isComplete bool) {
 
 // mergeHits adds the hits of the collector to results.
 func (s *Searcher) mergeHits() {
-	s.scoreFinalists()
+	if s.scoreFinalists(); s.query.Quota != nil {
+		s.results = s.selectQuotaHits(append(s.results, s.quotaHits...))
+		return
+	}
 	if len(s.overestimated) > 0 {
 		s.addOverestimated()
 	}
