@@ -77,12 +77,12 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		r, collection := newAuditedReader(t, mock)
 		search := &read{reader: r, readPlan: planSearch(collection, makeSearch(0, 10, 3))}
 		search.admittedRoute = r.router.table.Load().byID[1]
-		classID := search.computeClassID(1, collection.GetCollection().GetCodebooks()[0])
+		classID := search.computeClassID(computePoolID(1, collection.GetCollection().GetCodebooks()[0]))
 		r.auditor.applyCalibration(&seguepb.EffortCalibration{
 			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: test.effort, IsSettled: test.isSettled}},
 		}, readClock())
 		if test.isBusy {
-			r.auditor.findAccount(classID).AddSearch(1000, time.Second, r.auditor.findClass(classID))
+			r.auditor.findAccount(classID, 1).AddSearch(1000, time.Second, r.auditor.findClass(classID))
 		}
 		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
 		search.selectCalibratedEffort()

@@ -10,16 +10,20 @@ import (
 	"github.com/segue-db/segue/internal/search/recall"
 )
 
-// computeClassID returns RecallAudit.class_id. The searches of one class have the same collection, field, metric and
-// filter structure, and about the same limit, nprobe, lengths of value lists and number of lists. So a retraining for
-// drift keeps the efforts, and one after a fourfold growth does not.
-func (p *readPlan) computeClassID(collectionID uint64, codebook *seguepb.CodebookReference) uint64 {
+// computePoolID returns RecallAudit.pool_id. It includes the magnitude of the list count, so a retraining for drift
+// keeps the efforts, and one after a fourfold growth does not.
+func computePoolID(collectionID uint64, codebook *seguepb.CodebookReference) uint64 {
+	return hashWords(collectionID, uint64(codebook.GetFieldId()), uint64(bits.Len32(codebook.GetListCount())))
+}
+
+// computeClassID returns RecallAudit.class_id. The searches of one class have the same pool, metric and filter
+// structure, and about the same limit, nprobe and lengths of value lists.
+func (p *readPlan) computeClassID(poolID uint64) uint64 {
 	var hasRange uint64
 	if p.search.MaxDistance != nil {
 		hasRange = 1
 	}
-	return hashWords(collectionID, uint64(codebook.GetFieldId()), uint64(bits.Len32(codebook.GetListCount())),
-		uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter),
+	return hashWords(poolID, uint64(p.search.GetMetric()), hashFilterStructure(p.options.Filter),
 		hasRange, uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
 }
 

@@ -23,7 +23,7 @@ func TestClassDependsOnTheFormOfASearchAndNotOnItsValues(t *testing.T) {
 		plan := readPlan{options: request.ReadOptions, search: &seguepb.Search{
 			MaxDistance: request.MaxDistance, MinProbeCount: uint32(request.MinProbeCount),
 		}}
-		return plan.computeClassID(1, nil)
+		return plan.computeClassID(1)
 	}
 	baseClass := computeClass(func(*milvusapi.SearchRequest) {})
 	require.Equal(t, baseClass, computeClass(func(r *milvusapi.SearchRequest) {
@@ -45,8 +45,7 @@ func TestClassOutlastsARetrainingOfTheSameSize(t *testing.T) {
 	plan := planSearch(makeCollection(), makeSearch(0, 10, 3))
 	computeID := func(codebookID uint64, fieldID, listCount uint32) uint64 {
 		return plan.computeClassID(
-			1,
-			&seguepb.CodebookReference{Id: codebookID, FieldId: fieldID, ListCount: listCount},
+			computePoolID(1, &seguepb.CodebookReference{Id: codebookID, FieldId: fieldID, ListCount: listCount}),
 		)
 	}
 	require.Equal(t, computeID(1, 101, 5000), computeID(2, 101, 5500))

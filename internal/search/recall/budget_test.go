@@ -101,3 +101,18 @@ func TestFirstProofTakesFewSearchesAndItsBudgetEnds(t *testing.T) {
 	countAudits(5000)
 	require.InDelta(t, float64(10_000*searchTime/urgentDivisor/auditTime), countAudits(10_000), 2)
 }
+
+func TestRareClassIsBusyAndKeepsItsAccountWhileItsPoolIsBusy(t *testing.T) {
+	pool := &Traffic{}
+	rare, frequent := &Account{Pool: pool}, &Account{Pool: pool}
+	rare.AddSearch(1, time.Millisecond, nil)
+	require.False(t, rare.IsBusy())
+	for tick := range maxIdleTickCount + 1 {
+		frequent.AddSearch(minBusyPoolCount, time.Millisecond, nil)
+		pool.Tick()
+		require.True(t, rare.IsBusy())
+		require.Equal(t, tick < maxIdleTickCount, rare.Tick(), "tick %d", tick)
+	}
+	pool.Tick()
+	require.False(t, rare.IsBusy())
+}

@@ -36,15 +36,24 @@ type simulation struct {
 	*Controller
 	random *rand.Rand
 	isBusy bool
+	// classID is that of the next audits.
+	classID, poolID uint64
 }
 
 func newSimulation(seed uint64) *simulation {
-	return &simulation{Controller: NewController(), random: rand.New(rand.NewPCG(seed, 1)), isBusy: true}
+	return &simulation{
+		Controller: NewController(),
+		random:     rand.New(rand.NewPCG(seed, 1)),
+		isBusy:     true,
+		classID:    testClassID,
+	}
 }
 
 func (s *simulation) findEntry() *seguepb.ClassEffort {
 	for _, entry := range s.GetCalibration().GetClasses() {
-		return entry
+		if entry.GetClassId() == s.classID {
+			return entry
+		}
 	}
 	return nil
 }
@@ -57,7 +66,7 @@ func (s *simulation) runAudits(auditCount int, drawLosses workload) (meanLoss fl
 		losses, effort := drawLosses(s.random), s.getEffort()
 		meanLoss += float64(losses[effort]) / float64(auditCount)
 		s.AddAudit(&seguepb.RecallAudit{
-			ClassId: testClassID, Effort: uint32(effort), IsBusy: s.isBusy,
+			ClassId: s.classID, PoolId: s.poolID, Effort: uint32(effort), IsBusy: s.isBusy,
 			Losses: losses[MinEffort : max(effort, ivf.DefaultEffort)+1],
 		}, 0)
 	}
@@ -102,7 +111,7 @@ func TestProofOfAnInsufficientEffortIsRarerThanErrorProbability(t *testing.T) {
 		for seed := range uint64(attemptCount) {
 			tested, random := evidence{}, rand.New(rand.NewPCG(seed, 2))
 			// An attempt ends with a proof, or with the refutation that resets the evidence.
-			for isOpen := true; isOpen; isOpen = !tested.isAccepted && tested != (evidence{}) {
+			for isOpen := true; isOpen; isOpen = !tested.isAccepted && !tested.hasFailed {
 				tested.addLoss(float64(drawLosses(random)[MinEffort]), true)
 			}
 			if tested.isAccepted {
@@ -120,6 +129,29 @@ func TestRecallReachesTheTargetAtAnyDifficulty(t *testing.T) {
 			s.runAudits(100, makeWorkload(baseLoss))
 			require.Less(t, s.runAudits(5000, makeWorkload(baseLoss)), 1-Target, "loss %g, seed %d", baseLoss, seed)
 		}
+	}
+}
+
+func TestClassesOfAnEasyPoolNeedFewAuditsAndAHardOneStillReachesTheTarget(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(seed)
+		s.poolID = 1
+		s.runAudits(300, makeWorkload(0.015))
+		s.classID++
+		s.runAudits(8, makeWorkload(0))
+		require.Equal(t, ivf.DefaultEffort, s.getEffort())
+		s.runAudits(1, makeWorkload(0))
+		require.Equal(t, MinEffort, s.getEffort())
+
+		var meanLoss float64
+		const auditCount = 2000
+		for range auditCount {
+			s.classID = testClassID
+			s.runAudits(5, makeWorkload(0.015))
+			s.classID = testClassID + 2
+			meanLoss += s.runAudits(1, makeWorkload(0.09)) / auditCount
+		}
+		require.Less(t, meanLoss, 1-Target, "seed %d", seed)
 	}
 }
 
