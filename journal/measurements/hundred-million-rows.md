@@ -104,3 +104,7 @@ segue-dev bench $rows --reuse-load --recall-samples 150 --echo HOST:PORT,... --w
 `--reuse-load` refuses rows that lack a part or that a run has changed, so only runs with `--write-rate 0` can be repeated. It keeps the collections.
 `--echo` names the echo servers of the proxy machines. Each answers after `--fan-out` query machines have, which gives the latency of a search that does no work.
 `bench` does not measure the CPU time of remote servers; read `process_cpu_seconds_total` from their metrics.
+
+## Third run
+
+Question: does the run pass, with a load whose rewrites are linear, a hedged training, a steadier ejection, a faster first proof of the effort, and a client machine that has its cores? The first three were tested only in simulation.
