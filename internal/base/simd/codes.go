@@ -93,7 +93,8 @@ type CodeSlice struct {
 // SetRows selects the positions [start, end) of codes, 1 to MaxSliceRows. rowSize is the bytes per row of the
 // table that scans the slice.
 func (s *CodeSlice) SetRows(codes []byte, rowSize int, start, end uint32) {
-	_ = codes[(int((end-1)|(GroupRows-1))+1)*rowSize-1]
+	// This checks the bounds without a read: a writer may be appending a row to the last group.
+	_ = &codes[(int((end-1)|(GroupRows-1))+1)*rowSize-1]
 	s.first, s.start, s.end = &codes[int(start&^(GroupRows-1))*rowSize], start, end
 }
 
