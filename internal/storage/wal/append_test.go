@@ -75,7 +75,7 @@ func TestHedgedPutCompletesBeforeAStraggler(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		var putCount atomic.Int64
 		unblock := owner.blockRequests(
-			func(request objstore.Request) bool { return request.Method == "PUT" && putCount.Add(1) == 1 },
+			func(request objstore.Request) bool { return isChunkPut(request) && putCount.Add(1) == 1 },
 		)
 		c.appendValues("x", "y")
 		unblock()
@@ -120,7 +120,7 @@ func TestConcurrentAttemptsOfOneRequestAreAppliedOnce(t *testing.T) {
 func (o *testOwner) pauseAfterPut() {
 	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 		err := apply()
-		if request.Method == "PUT" && !isStoredEndKey(request.Key) {
+		if isChunkPut(request) {
 			o.pause()
 			return errInjected
 		}

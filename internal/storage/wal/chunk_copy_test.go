@@ -17,6 +17,11 @@ func isCopyKey(key string) bool {
 	return strings.HasPrefix(key, catalog.FormatChunkCopyPrefix(testLog))
 }
 
+// isChunkPut is false for the PUT of a copy, which can precede that of its chunk.
+func isChunkPut(request objstore.Request) bool {
+	return request.Method == "PUT" && strings.HasPrefix(request.Key, catalog.LogsPrefix)
+}
+
 // failPuts fails the owner's PUTs of the matching keys with err.
 func (o *testOwner) failPuts(isMatch func(key string) bool, err error) {
 	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {

@@ -38,7 +38,7 @@ func TestFenceSurvivesTrimAndStopsAPausedOwner(t *testing.T) {
 
 		// Only the PUT reaches the bucket, so no probe reveals the fence first.
 		previous.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			if request.Method == "PUT" {
+			if isChunkPut(request) {
 				previous.interceptor.Store(nil)
 				return apply()
 			}
