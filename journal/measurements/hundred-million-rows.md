@@ -108,3 +108,28 @@ segue-dev bench $rows --reuse-load --recall-samples 150 --echo HOST:PORT,... --w
 ## Third run
 
 Question: does the run pass, with a load whose rewrites are linear, a hedged training, a steadier ejection, a faster first proof of the effort, and a client machine that has its cores? The first three were tested only in simulation.
+
+Commit "State the question of the third upgrade of 101 million rows", on new machines of the same sizes, with AVX-512. **Not valid: 117,233 searches failed.** It had no violation in 10,404 exact checks, no failed write, and a recall of at least 0.966.
+The client kept its cores. The query machines lost 18 of their 96 on average, and up to 5 of 8 each.
+
+| | |
+| --- | --- |
+| Duration of the four parts | 523 to 552 s |
+| Last training | At 33.6 million rows, sized for 134 million |
+| Input of all rewrites | 77 GiB, or 1.4 times the stored bytes |
+| All rows indexed after the load | Within 35 s |
+| Failed searches in the first 35 s of the traffic | 86,717 |
+| Failed searches in the restart of 47 s, and in the conversion of 246 s | About 30,000; under 700, all in its first 15 s |
+
+| Stage | Median window, ms | Median p99 of the echo's seconds | CPU µs per search: query, proxy | Sent by the proxies, KB per search |
+| --- | --- | --- | --- | --- |
+| The last 34 s of the baseline | 116 | 67 | 2,460, 401 | 31 |
+| Conversion | 155 | 78 | 3,069, 420 | 31 |
+| Upgraded | 91 | 56 | 2,271, 354 | 31 |
+
+The load now meets its goals. The effort was 5 when we first looked, 20 s into the traffic. The failures had other causes:
+
+- **The traffic began during the six splits.** After 30 s, the routing switched to children that had one serving replica, although their parent had two. Three nodes then served nothing for up to 30 s, and one replica took
+  their reads. That timeout now grows with the parent's size.
+- **The first filter on a field built its indexes on one core per node,** for 17 million rows, while 30% of the searches needed them. That build now has the concurrency of a first load.
+- **In the restart, one replica could not carry a shard.** It needed about 5 cores. One machine that had lost none when its peer got a permit lost 3.5 of 8 a few seconds later. No permit can foresee that; this cluster has too little slack for such machines.

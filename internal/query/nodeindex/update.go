@@ -88,7 +88,7 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	start := r.acquireGroup()
 	x.bindMutex.Unlock()
 	defer start.release()
-	if x.startingCount.Load() > 0 {
+	if x.startingCount.Load() > 0 || x.urgentCount.Load() > 0 {
 		ctx = preempt.WithConcurrency(ctx, start.selectConcurrency())
 	}
 	defer memory.BeginReplacement(ctx, start.estimateStaleBytes(x.uses.getNeeds(), ratio))()
@@ -112,7 +112,7 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	return err
 }
 
-// selectConcurrency returns the goroutines of an update for which a replica waits. Like its first load, that leaves
+// selectConcurrency returns the goroutines of an update for which a replica or a new use waits. Like its first load, that leaves
 // half of the processors to the other replicas.
 func (g group) selectConcurrency() int {
 	// Fewer rows take about a second.

@@ -15,9 +15,10 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// splitSwitchTimeout is how long the routing waits for the children of a split to have as many serving
-// replicas as their parent. After it, one serving replica of each child suffices.
-const splitSwitchTimeout = 30 * time.Second
+// The routing waits for the children of a split to have as many serving replicas as their parent: for
+// splitSwitchTimeout, and for a load of the parent's files at minLoadBytesPerSecond. After that, one serving replica of
+// each child suffices, because the parent cannot flush.
+const splitSwitchTimeout, minLoadBytesPerSecond = 30 * time.Second, 64 << 20
 
 // shardState caches what a pass derives from a shard's manifest.
 type shardState struct {
@@ -218,7 +219,8 @@ func (s *scheduler) finishSplitsLocked(now time.Time) (released []*shardState) {
 		var remaining []*shardState
 		for _, parent := range collection.parents {
 			requiredCount := s.countServingLocked(parent.key)
-			if now.Sub(parent.supersededTime) > splitSwitchTimeout {
+			loadDuration := time.Duration(parent.sizeBytes/minLoadBytesPerSecond) * time.Second
+			if now.Sub(parent.supersededTime) > splitSwitchTimeout+loadDuration {
 				requiredCount = min(requiredCount, 1)
 			}
 			if slices.ContainsFunc(collection.shards, func(child *shardState) bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -276,31 +277,68 @@ func TestOnlyAffectedNodesGetDirectives(t *testing.T) {
 	})
 }
 
+// splitShard replaces the only shard of a collection with two empty ones.
+func (c *testCluster) splitShard(collectionID uint64) {
+	mirror := c.getTerm().mirror
+	children := []*seguepb.Shard{
+		{Id: 1, Range: &seguepb.HashRange{End: schema.HashSpace / 2}},
+		{Id: 2, Range: &seguepb.HashRange{Start: schema.HashSpace / 2, End: schema.HashSpace}},
+	}
+	for _, child := range children {
+		_, err := mirror.UpdateManifest(
+			c.ctx,
+			collectionID,
+			child.GetId(),
+			func(*seguepb.Manifest) error { return nil },
+		)
+		require.NoError(c, err)
+	}
+	_, err := mirror.UpdateCollection(c.ctx, collectionID, func(record *seguepb.CollectionRecord) error {
+		record.Shards = children
+		return nil
+	})
+	require.NoError(c, err)
+}
+
+func TestLargeParentServesUntilTheSlowerReplicaHasLoadedItsChildren(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		const loadDuration = 2 * time.Minute
+		c.startNodes(1, 2)
+		collectionID := c.createCollection("items", 1)
+		_, err := c.getTerm().mirror.UpdateManifest(c.ctx, collectionID, 0, func(manifest *seguepb.Manifest) error {
+			manifest.Contents = &seguepb.ShardContents{Segments: []*seguepb.Segment{
+				{
+					Id:    "large",
+					Range: &seguepb.HashRange{End: schema.HashSpace},
+					Files: []*seguepb.FileReference{
+						{Key: "large", Kind: uint32(format.KindSegment), Version: 1, SizeBytes: 10 << 30},
+					},
+				},
+			}}
+			return nil
+		})
+		require.NoError(c, err)
+		time.Sleep(loadDuration)
+		c.runLocked(func() { c.nodes["query-1"].loadDuration = loadDuration })
+		c.splitShard(collectionID)
+		listShards := func() []*seguepb.ShardRoute {
+			return c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()
+		}
+		time.Sleep(loadDuration - time.Second)
+		require.Len(c, listShards(), 1)
+		time.Sleep(5 * time.Second)
+		require.Len(c, listShards(), 2)
+	})
+}
+
 func TestSplitRoutesToTheParentUntilItsChildrenServe(t *testing.T) {
 	for _, leaderCrashes := range []bool{false, true} {
 		t.Run(fmt.Sprint("leader crashes ", leaderCrashes), func(t *testing.T) {
 			runSimulation(t, Config{}, func(c *testCluster) {
 				c.startNodes(1, 4)
 				collectionID := c.createCollection("items", 1)
-				parentHolders, mirror := c.listHolders()[placement.ShardKey{CollectionID: collectionID}], c.getTerm().mirror
-				children := []*seguepb.Shard{
-					{Id: 1, Range: &seguepb.HashRange{End: schema.HashSpace / 2}},
-					{Id: 2, Range: &seguepb.HashRange{Start: schema.HashSpace / 2, End: schema.HashSpace}},
-				}
-				for _, child := range children {
-					_, err := mirror.UpdateManifest(
-						c.ctx,
-						collectionID,
-						child.GetId(),
-						func(*seguepb.Manifest) error { return nil },
-					)
-					require.NoError(c, err)
-				}
-				_, err := mirror.UpdateCollection(c.ctx, collectionID, func(record *seguepb.CollectionRecord) error {
-					record.Shards = children
-					return nil
-				})
-				require.NoError(c, err)
+				parentHolders := c.listHolders()[placement.ShardKey{CollectionID: collectionID}]
+				c.splitShard(collectionID)
 				c.requireRoutableFor(replicaLoadTime / 4)
 				require.Equal(
 					c,

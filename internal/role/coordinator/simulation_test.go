@@ -168,6 +168,8 @@ func (idleMaintainer) GetStorageStatus() *seguepb.StorageStatus     { return &se
 
 // testNode follows its directives as a real node does. The cluster's mutex guards its mutable fields.
 type testNode struct {
+	// loadDuration, if longer, replaces replicaLoadTime.
+	loadDuration time.Duration
 	registration *seguepb.NodeRegistration
 	coordinator  *coordinator
 	bucket       *objstore.Memory
@@ -427,7 +429,7 @@ func (c *testCluster) createCollection(name string, shardCount uint32) uint64 {
 
 func (n *testNode) isServing(key placement.ShardKey) bool {
 	loadTime, held := n.loadTimes[key]
-	return held && !n.neverLoads && !n.isStale && time.Since(loadTime) >= replicaLoadTime
+	return held && !n.neverLoads && !n.isStale && time.Since(loadTime) >= max(replicaLoadTime, n.loadDuration)
 }
 
 // testStream is the coordinator's end of a node's Sync stream.
