@@ -13,6 +13,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [A selective filter reads only the code blocks that it matches](search/filtered-search.md)
 - [Which searches get more than their effort](search/hard-queries.md)
 - [Codes, kernels and the content of index version 2](search/index-codes.md)
+- [Keyword search stores no terms, and scores with the statistics of the live rows](search/keyword-search.md)
 - [How many lists a search probes](search/index-probing.md)
 - [What index version 2 and record version 2 leave out](search/index-v2-contents.md)
 - [Iterators without server state](search/iterators.md)

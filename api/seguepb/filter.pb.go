@@ -49,6 +49,8 @@ const (
 	FilterOperator_FILTER_OPERATOR_DIVIDE     FilterOperator = 18
 	FilterOperator_FILTER_OPERATOR_MODULO     FilterOperator = 19
 	FilterOperator_FILTER_OPERATOR_POWER      FilterOperator = 20
+	// One operand, a field with an analyzer. The strings are terms, and the one integer is how many of them must occur.
+	FilterOperator_FILTER_OPERATOR_TEXT_MATCH FilterOperator = 21
 )
 
 // Enum value maps for FilterOperator.
@@ -75,6 +77,7 @@ var (
 		18: "FILTER_OPERATOR_DIVIDE",
 		19: "FILTER_OPERATOR_MODULO",
 		20: "FILTER_OPERATOR_POWER",
+		21: "FILTER_OPERATOR_TEXT_MATCH",
 	}
 	FilterOperator_value = map[string]int32{
 		"FILTER_OPERATOR_UNSPECIFIED":  0,
@@ -98,6 +101,7 @@ var (
 		"FILTER_OPERATOR_DIVIDE":       18,
 		"FILTER_OPERATOR_MODULO":       19,
 		"FILTER_OPERATOR_POWER":        20,
+		"FILTER_OPERATOR_TEXT_MATCH":   21,
 	}
 )
 
@@ -370,7 +374,7 @@ const file_seguepb_filter_proto_rawDesc = "" +
 	"\astrings\x18\x03 \x03(\fR\astrings\x12\x1a\n" +
 	"\bbooleans\x18\x04 \x03(\bR\bbooleans\x12\x16\n" +
 	"\x06arrays\x18\x05 \x03(\fR\x06arrays\x12+\n" +
-	"\x11unsigned_integers\x18\x06 \x03(\x04R\x10unsignedIntegers*\xe5\x04\n" +
+	"\x11unsigned_integers\x18\x06 \x03(\x04R\x10unsignedIntegers*\x85\x05\n" +
 	"\x0eFilterOperator\x12\x1f\n" +
 	"\x1bFILTER_OPERATOR_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17FILTER_OPERATOR_LITERAL\x10\x01\x12\x19\n" +
@@ -393,7 +397,8 @@ const file_seguepb_filter_proto_rawDesc = "" +
 	"\x18FILTER_OPERATOR_MULTIPLY\x10\x11\x12\x1a\n" +
 	"\x16FILTER_OPERATOR_DIVIDE\x10\x12\x12\x1a\n" +
 	"\x16FILTER_OPERATOR_MODULO\x10\x13\x12\x19\n" +
-	"\x15FILTER_OPERATOR_POWER\x10\x14B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\x15FILTER_OPERATOR_POWER\x10\x14\x12\x1e\n" +
+	"\x1aFILTER_OPERATOR_TEXT_MATCH\x10\x15B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_filter_proto_rawDescOnce sync.Once

@@ -183,9 +183,11 @@ type ReadRequest struct {
 	// Searches that one view of each shard answers; they need the feature compound_search. The response has a hit count
 	// for each query vector of each one, in order. Of search, only hash_fraction applies, and limit is the mean number
 	// of rows per query vector.
-	SubSearches   []*SubSearch `protobuf:"bytes,17,rep,name=sub_searches,json=subSearches,proto3" json:"sub_searches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SubSearches []*SubSearch `protobuf:"bytes,17,rep,name=sub_searches,json=subSearches,proto3" json:"sub_searches,omitempty"`
+	// Set on a count without a filter.
+	TermStatistics *TermStatisticsRequest `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -326,6 +328,13 @@ func (x *ReadRequest) GetIteration() *Iteration {
 func (x *ReadRequest) GetSubSearches() []*SubSearch {
 	if x != nil {
 		return x.SubSearches
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetTermStatistics() *TermStatisticsRequest {
+	if x != nil {
+		return x.TermStatistics
 	}
 	return nil
 }
@@ -643,7 +652,11 @@ type Search struct {
 	// share, or the best hits are on too few nodes, the caller repeats the search without it and with hash_fraction 1.
 	ReturnsShare bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	// An ivf.Effort; 0 is the default. Any other value needs the feature search_effort.
-	Effort        uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`
+	Effort uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`
+	// For a sparse vector field, instead of vectors. Such a search is exact.
+	SparseQueries []*SparseQuery `protobuf:"bytes,30,rep,name=sparse_queries,json=sparseQueries,proto3" json:"sparse_queries,omitempty"`
+	// Set if metric is METRIC_BM25.
+	Bm25          *Bm25Parameters `protobuf:"bytes,31,opt,name=bm25,proto3" json:"bm25,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +789,252 @@ func (x *Search) GetEffort() uint32 {
 	return 0
 }
 
+func (x *Search) GetSparseQueries() []*SparseQuery {
+	if x != nil {
+		return x.SparseQueries
+	}
+	return nil
+}
+
+func (x *Search) GetBm25() *Bm25Parameters {
+	if x != nil {
+		return x.Bm25
+	}
+	return nil
+}
+
+// The score of a row is the sum, over the terms that it has, of the term's weight times the row's value for the term.
+type SparseQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Distinct terms of a text, or little-endian uint32 indexes of a sparse vector.
+	Terms [][]byte `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
+	// One per term, positive.
+	Weights       []float32 `protobuf:"fixed32,2,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SparseQuery) Reset() {
+	*x = SparseQuery{}
+	mi := &file_seguepb_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SparseQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SparseQuery) ProtoMessage() {}
+
+func (x *SparseQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SparseQuery.ProtoReflect.Descriptor instead.
+func (*SparseQuery) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SparseQuery) GetTerms() [][]byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *SparseQuery) GetWeights() []float32 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+type Bm25Parameters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	K1    float32                `protobuf:"fixed32,1,opt,name=k1,proto3" json:"k1,omitempty"`
+	B     float32                `protobuf:"fixed32,2,opt,name=b,proto3" json:"b,omitempty"`
+	// The mean number of terms in a row of the collection.
+	AverageLength float32 `protobuf:"fixed32,3,opt,name=average_length,json=averageLength,proto3" json:"average_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bm25Parameters) Reset() {
+	*x = Bm25Parameters{}
+	mi := &file_seguepb_query_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bm25Parameters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bm25Parameters) ProtoMessage() {}
+
+func (x *Bm25Parameters) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bm25Parameters.ProtoReflect.Descriptor instead.
+func (*Bm25Parameters) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Bm25Parameters) GetK1() float32 {
+	if x != nil {
+		return x.K1
+	}
+	return 0
+}
+
+func (x *Bm25Parameters) GetB() float32 {
+	if x != nil {
+		return x.B
+	}
+	return 0
+}
+
+func (x *Bm25Parameters) GetAverageLength() float32 {
+	if x != nil {
+		return x.AverageLength
+	}
+	return 0
+}
+
+type TermStatisticsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The output field of a BM25 function.
+	FieldId          uint32   `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
+	Terms            [][]byte `protobuf:"bytes,2,rep,name=terms,proto3" json:"terms,omitempty"`
+	NeedsTotalLength bool     `protobuf:"varint,3,opt,name=needs_total_length,json=needsTotalLength,proto3" json:"needs_total_length,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TermStatisticsRequest) Reset() {
+	*x = TermStatisticsRequest{}
+	mi := &file_seguepb_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStatisticsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStatisticsRequest) ProtoMessage() {}
+
+func (x *TermStatisticsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStatisticsRequest.ProtoReflect.Descriptor instead.
+func (*TermStatisticsRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TermStatisticsRequest) GetFieldId() uint32 {
+	if x != nil {
+		return x.FieldId
+	}
+	return 0
+}
+
+func (x *TermStatisticsRequest) GetTerms() [][]byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *TermStatisticsRequest) GetNeedsTotalLength() bool {
+	if x != nil {
+		return x.NeedsTotalLength
+	}
+	return false
+}
+
+// Describes the live rows.
+type TermStatistics struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of terms in all rows, with repetitions.
+	TotalLength uint64 `protobuf:"varint,1,opt,name=total_length,json=totalLength,proto3" json:"total_length,omitempty"`
+	// The number of rows with each term of the request.
+	DocumentFrequencies []uint64 `protobuf:"varint,2,rep,packed,name=document_frequencies,json=documentFrequencies,proto3" json:"document_frequencies,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TermStatistics) Reset() {
+	*x = TermStatistics{}
+	mi := &file_seguepb_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStatistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStatistics) ProtoMessage() {}
+
+func (x *TermStatistics) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStatistics.ProtoReflect.Descriptor instead.
+func (*TermStatistics) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TermStatistics) GetTotalLength() uint64 {
+	if x != nil {
+		return x.TotalLength
+	}
+	return 0
+}
+
+func (x *TermStatistics) GetDocumentFrequencies() []uint64 {
+	if x != nil {
+		return x.DocumentFrequencies
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RequestId    uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -802,14 +1061,15 @@ type ReadResponse struct {
 	// For an iteration: one entry per shard.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
 	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
-	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
+	DistanceResiduals []float32       `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
+	TermStatistics    *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[7]
+	mi := &file_seguepb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1081,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[7]
+	mi := &file_seguepb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1094,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetRequestId() uint64 {
@@ -935,6 +1195,13 @@ func (x *ReadResponse) GetDistanceResiduals() []float32 {
 	return nil
 }
 
+func (x *ReadResponse) GetTermStatistics() *TermStatistics {
+	if x != nil {
+		return x.TermStatistics
+	}
+	return nil
+}
+
 type PrefetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileReference       `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -945,7 +1212,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[8]
+	mi := &file_seguepb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1224,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[8]
+	mi := &file_seguepb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1237,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrefetchRequest) GetFiles() []*FileReference {
@@ -995,7 +1262,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[9]
+	mi := &file_seguepb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1274,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[9]
+	mi := &file_seguepb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1287,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{13}
 }
 
 var File_seguepb_query_proto protoreflect.FileDescriptor
@@ -1033,7 +1300,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\xae\x04\n" +
+	" \x01(\x04R\bfeatures\"\xf5\x04\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -1053,7 +1320,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x06cancel\x18\r \x01(\bR\x06cancel\x12+\n" +
 	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
 	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\x123\n" +
-	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\"\xa0\x01\n" +
+	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\x12E\n" +
+	"\x0fterm_statistics\x18\x1e \x01(\v2\x1c.segue.TermStatisticsRequestR\x0etermStatistics\"\xa0\x01\n" +
 	"\tSubSearch\x12%\n" +
 	"\x06search\x18\x01 \x01(\v2\r.segue.SearchR\x06search\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12\x14\n" +
@@ -1075,7 +1343,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\x12\x1f\n" +
 	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\x12\x1d\n" +
 	"\n" +
-	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\x81\x04\n" +
+	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\xe7\x04\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -1093,9 +1361,25 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShare\x12\x16\n" +
-	"\x06effort\x18\x0e \x01(\rR\x06effortB\x0f\n" +
+	"\x06effort\x18\x0e \x01(\rR\x06effort\x129\n" +
+	"\x0esparse_queries\x18\x1e \x03(\v2\x12.segue.SparseQueryR\rsparseQueries\x12)\n" +
+	"\x04bm25\x18\x1f \x01(\v2\x15.segue.Bm25ParametersR\x04bm25B\x0f\n" +
 	"\r_min_distanceB\x0f\n" +
-	"\r_max_distance\"\xb6\x04\n" +
+	"\r_max_distance\"=\n" +
+	"\vSparseQuery\x12\x14\n" +
+	"\x05terms\x18\x01 \x03(\fR\x05terms\x12\x18\n" +
+	"\aweights\x18\x02 \x03(\x02R\aweights\"U\n" +
+	"\x0eBm25Parameters\x12\x0e\n" +
+	"\x02k1\x18\x01 \x01(\x02R\x02k1\x12\f\n" +
+	"\x01b\x18\x02 \x01(\x02R\x01b\x12%\n" +
+	"\x0eaverage_length\x18\x03 \x01(\x02R\raverageLength\"v\n" +
+	"\x15TermStatisticsRequest\x12\x19\n" +
+	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x14\n" +
+	"\x05terms\x18\x02 \x03(\fR\x05terms\x12,\n" +
+	"\x12needs_total_length\x18\x03 \x01(\bR\x10needsTotalLength\"f\n" +
+	"\x0eTermStatistics\x12!\n" +
+	"\ftotal_length\x18\x01 \x01(\x04R\vtotalLength\x121\n" +
+	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xf6\x04\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1112,7 +1396,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0ebacklog_age_ms\x18\r \x01(\rR\fbacklogAgeMs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
-	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResidualsB\x0e\n" +
+	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x12>\n" +
+	"\x0fterm_statistics\x18\x1e \x01(\v2\x15.segue.TermStatisticsR\x0etermStatisticsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\x12\x1e\n" +
@@ -1142,49 +1427,57 @@ func file_seguepb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_seguepb_query_proto_goTypes = []any{
-	(ReadError)(0),           // 0: segue.ReadError
-	(*ReadHandshake)(nil),    // 1: segue.ReadHandshake
-	(*ReadRequest)(nil),      // 2: segue.ReadRequest
-	(*SubSearch)(nil),        // 3: segue.SubSearch
-	(*Grouping)(nil),         // 4: segue.Grouping
-	(*Iteration)(nil),        // 5: segue.Iteration
-	(*IterationView)(nil),    // 6: segue.IterationView
-	(*Search)(nil),           // 7: segue.Search
-	(*ReadResponse)(nil),     // 8: segue.ReadResponse
-	(*PrefetchRequest)(nil),  // 9: segue.PrefetchRequest
-	(*PrefetchResponse)(nil), // 10: segue.PrefetchResponse
-	(*Expression)(nil),       // 11: segue.Expression
-	(*ColumnData)(nil),       // 12: segue.ColumnData
-	(Metric)(0),              // 13: segue.Metric
-	(*HashRange)(nil),        // 14: segue.HashRange
-	(*FileReference)(nil),    // 15: segue.FileReference
+	(ReadError)(0),                // 0: segue.ReadError
+	(*ReadHandshake)(nil),         // 1: segue.ReadHandshake
+	(*ReadRequest)(nil),           // 2: segue.ReadRequest
+	(*SubSearch)(nil),             // 3: segue.SubSearch
+	(*Grouping)(nil),              // 4: segue.Grouping
+	(*Iteration)(nil),             // 5: segue.Iteration
+	(*IterationView)(nil),         // 6: segue.IterationView
+	(*Search)(nil),                // 7: segue.Search
+	(*SparseQuery)(nil),           // 8: segue.SparseQuery
+	(*Bm25Parameters)(nil),        // 9: segue.Bm25Parameters
+	(*TermStatisticsRequest)(nil), // 10: segue.TermStatisticsRequest
+	(*TermStatistics)(nil),        // 11: segue.TermStatistics
+	(*ReadResponse)(nil),          // 12: segue.ReadResponse
+	(*PrefetchRequest)(nil),       // 13: segue.PrefetchRequest
+	(*PrefetchResponse)(nil),      // 14: segue.PrefetchResponse
+	(*Expression)(nil),            // 15: segue.Expression
+	(*ColumnData)(nil),            // 16: segue.ColumnData
+	(Metric)(0),                   // 17: segue.Metric
+	(*HashRange)(nil),             // 18: segue.HashRange
+	(*FileReference)(nil),         // 19: segue.FileReference
 }
 var file_seguepb_query_proto_depIdxs = []int32{
-	11, // 0: segue.ReadRequest.filter:type_name -> segue.Expression
+	15, // 0: segue.ReadRequest.filter:type_name -> segue.Expression
 	7,  // 1: segue.ReadRequest.search:type_name -> segue.Search
 	5,  // 2: segue.ReadRequest.iteration:type_name -> segue.Iteration
 	3,  // 3: segue.ReadRequest.sub_searches:type_name -> segue.SubSearch
-	7,  // 4: segue.SubSearch.search:type_name -> segue.Search
-	11, // 5: segue.SubSearch.filter:type_name -> segue.Expression
-	4,  // 6: segue.SubSearch.grouping:type_name -> segue.Grouping
-	12, // 7: segue.Grouping.values:type_name -> segue.ColumnData
-	11, // 8: segue.Iteration.filter:type_name -> segue.Expression
-	6,  // 9: segue.Iteration.views:type_name -> segue.IterationView
-	13, // 10: segue.Search.metric:type_name -> segue.Metric
-	0,  // 11: segue.ReadResponse.error:type_name -> segue.ReadError
-	14, // 12: segue.ReadResponse.ranges:type_name -> segue.HashRange
-	12, // 13: segue.ReadResponse.columns:type_name -> segue.ColumnData
-	6,  // 14: segue.ReadResponse.iteration_views:type_name -> segue.IterationView
-	15, // 15: segue.PrefetchRequest.files:type_name -> segue.FileReference
-	9,  // 16: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
-	10, // 17: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 4: segue.ReadRequest.term_statistics:type_name -> segue.TermStatisticsRequest
+	7,  // 5: segue.SubSearch.search:type_name -> segue.Search
+	15, // 6: segue.SubSearch.filter:type_name -> segue.Expression
+	4,  // 7: segue.SubSearch.grouping:type_name -> segue.Grouping
+	16, // 8: segue.Grouping.values:type_name -> segue.ColumnData
+	15, // 9: segue.Iteration.filter:type_name -> segue.Expression
+	6,  // 10: segue.Iteration.views:type_name -> segue.IterationView
+	17, // 11: segue.Search.metric:type_name -> segue.Metric
+	8,  // 12: segue.Search.sparse_queries:type_name -> segue.SparseQuery
+	9,  // 13: segue.Search.bm25:type_name -> segue.Bm25Parameters
+	0,  // 14: segue.ReadResponse.error:type_name -> segue.ReadError
+	18, // 15: segue.ReadResponse.ranges:type_name -> segue.HashRange
+	16, // 16: segue.ReadResponse.columns:type_name -> segue.ColumnData
+	6,  // 17: segue.ReadResponse.iteration_views:type_name -> segue.IterationView
+	11, // 18: segue.ReadResponse.term_statistics:type_name -> segue.TermStatistics
+	19, // 19: segue.PrefetchRequest.files:type_name -> segue.FileReference
+	13, // 20: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
+	14, // 21: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_query_proto_init() }
@@ -1196,14 +1489,14 @@ func file_seguepb_query_proto_init() {
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
 	file_seguepb_query_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_query_proto_rawDesc), len(file_seguepb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,18 +24,19 @@ const (
 type DataType int32
 
 const (
-	DataType_DATA_TYPE_UNSPECIFIED  DataType = 0
-	DataType_DATA_TYPE_BOOL         DataType = 1
-	DataType_DATA_TYPE_INT8         DataType = 2
-	DataType_DATA_TYPE_INT16        DataType = 3
-	DataType_DATA_TYPE_INT32        DataType = 4
-	DataType_DATA_TYPE_INT64        DataType = 5
-	DataType_DATA_TYPE_FLOAT        DataType = 6
-	DataType_DATA_TYPE_DOUBLE       DataType = 7
-	DataType_DATA_TYPE_STRING       DataType = 8
-	DataType_DATA_TYPE_JSON         DataType = 9
-	DataType_DATA_TYPE_ARRAY        DataType = 10
-	DataType_DATA_TYPE_FLOAT_VECTOR DataType = 11
+	DataType_DATA_TYPE_UNSPECIFIED         DataType = 0
+	DataType_DATA_TYPE_BOOL                DataType = 1
+	DataType_DATA_TYPE_INT8                DataType = 2
+	DataType_DATA_TYPE_INT16               DataType = 3
+	DataType_DATA_TYPE_INT32               DataType = 4
+	DataType_DATA_TYPE_INT64               DataType = 5
+	DataType_DATA_TYPE_FLOAT               DataType = 6
+	DataType_DATA_TYPE_DOUBLE              DataType = 7
+	DataType_DATA_TYPE_STRING              DataType = 8
+	DataType_DATA_TYPE_JSON                DataType = 9
+	DataType_DATA_TYPE_ARRAY               DataType = 10
+	DataType_DATA_TYPE_FLOAT_VECTOR        DataType = 11
+	DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR DataType = 12
 )
 
 // Enum value maps for DataType.
@@ -53,20 +54,22 @@ var (
 		9:  "DATA_TYPE_JSON",
 		10: "DATA_TYPE_ARRAY",
 		11: "DATA_TYPE_FLOAT_VECTOR",
+		12: "DATA_TYPE_SPARSE_FLOAT_VECTOR",
 	}
 	DataType_value = map[string]int32{
-		"DATA_TYPE_UNSPECIFIED":  0,
-		"DATA_TYPE_BOOL":         1,
-		"DATA_TYPE_INT8":         2,
-		"DATA_TYPE_INT16":        3,
-		"DATA_TYPE_INT32":        4,
-		"DATA_TYPE_INT64":        5,
-		"DATA_TYPE_FLOAT":        6,
-		"DATA_TYPE_DOUBLE":       7,
-		"DATA_TYPE_STRING":       8,
-		"DATA_TYPE_JSON":         9,
-		"DATA_TYPE_ARRAY":        10,
-		"DATA_TYPE_FLOAT_VECTOR": 11,
+		"DATA_TYPE_UNSPECIFIED":         0,
+		"DATA_TYPE_BOOL":                1,
+		"DATA_TYPE_INT8":                2,
+		"DATA_TYPE_INT16":               3,
+		"DATA_TYPE_INT32":               4,
+		"DATA_TYPE_INT64":               5,
+		"DATA_TYPE_FLOAT":               6,
+		"DATA_TYPE_DOUBLE":              7,
+		"DATA_TYPE_STRING":              8,
+		"DATA_TYPE_JSON":                9,
+		"DATA_TYPE_ARRAY":               10,
+		"DATA_TYPE_FLOAT_VECTOR":        11,
+		"DATA_TYPE_SPARSE_FLOAT_VECTOR": 12,
 	}
 )
 
@@ -104,6 +107,7 @@ const (
 	Metric_METRIC_L2            Metric = 1
 	Metric_METRIC_INNER_PRODUCT Metric = 2
 	Metric_METRIC_COSINE        Metric = 3
+	Metric_METRIC_BM25          Metric = 4
 )
 
 // Enum value maps for Metric.
@@ -113,12 +117,14 @@ var (
 		1: "METRIC_L2",
 		2: "METRIC_INNER_PRODUCT",
 		3: "METRIC_COSINE",
+		4: "METRIC_BM25",
 	}
 	Metric_value = map[string]int32{
 		"METRIC_UNSPECIFIED":   0,
 		"METRIC_L2":            1,
 		"METRIC_INNER_PRODUCT": 2,
 		"METRIC_COSINE":        3,
+		"METRIC_BM25":          4,
 	}
 )
 
@@ -149,6 +155,110 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
 }
 
+type Tokenizer int32
+
+const (
+	// A token is a run of alphabetic and numeric characters.
+	Tokenizer_TOKENIZER_STANDARD Tokenizer = 0
+	// A token is a run of characters other than ASCII white space.
+	Tokenizer_TOKENIZER_WHITESPACE Tokenizer = 1
+)
+
+// Enum value maps for Tokenizer.
+var (
+	Tokenizer_name = map[int32]string{
+		0: "TOKENIZER_STANDARD",
+		1: "TOKENIZER_WHITESPACE",
+	}
+	Tokenizer_value = map[string]int32{
+		"TOKENIZER_STANDARD":   0,
+		"TOKENIZER_WHITESPACE": 1,
+	}
+)
+
+func (x Tokenizer) Enum() *Tokenizer {
+	p := new(Tokenizer)
+	*p = x
+	return p
+}
+
+func (x Tokenizer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tokenizer) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[2].Descriptor()
+}
+
+func (Tokenizer) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[2]
+}
+
+func (x Tokenizer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tokenizer.Descriptor instead.
+func (Tokenizer) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+}
+
+type TokenFilterType int32
+
+const (
+	TokenFilterType_TOKEN_FILTER_TYPE_LOWERCASE       TokenFilterType = 0
+	TokenFilterType_TOKEN_FILTER_TYPE_STOP            TokenFilterType = 1
+	TokenFilterType_TOKEN_FILTER_TYPE_ENGLISH_STEMMER TokenFilterType = 2
+	TokenFilterType_TOKEN_FILTER_TYPE_LENGTH          TokenFilterType = 3
+	// Keeps the tokens that consist of ASCII letters and digits.
+	TokenFilterType_TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC TokenFilterType = 4
+)
+
+// Enum value maps for TokenFilterType.
+var (
+	TokenFilterType_name = map[int32]string{
+		0: "TOKEN_FILTER_TYPE_LOWERCASE",
+		1: "TOKEN_FILTER_TYPE_STOP",
+		2: "TOKEN_FILTER_TYPE_ENGLISH_STEMMER",
+		3: "TOKEN_FILTER_TYPE_LENGTH",
+		4: "TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC",
+	}
+	TokenFilterType_value = map[string]int32{
+		"TOKEN_FILTER_TYPE_LOWERCASE":          0,
+		"TOKEN_FILTER_TYPE_STOP":               1,
+		"TOKEN_FILTER_TYPE_ENGLISH_STEMMER":    2,
+		"TOKEN_FILTER_TYPE_LENGTH":             3,
+		"TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC": 4,
+	}
+)
+
+func (x TokenFilterType) Enum() *TokenFilterType {
+	p := new(TokenFilterType)
+	*p = x
+	return p
+}
+
+func (x TokenFilterType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TokenFilterType) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[3].Descriptor()
+}
+
+func (TokenFilterType) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[3]
+}
+
+func (x TokenFilterType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TokenFilterType.Descriptor instead.
+func (TokenFilterType) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+}
+
 type Field struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 100. Lower values are reserved for system columns.
@@ -169,7 +279,13 @@ type Field struct {
 	DefaultValue []byte `protobuf:"bytes,13,opt,name=default_value,json=defaultValue,proto3,oneof" json:"default_value,omitempty"`
 	Description  string `protobuf:"bytes,14,opt,name=description,proto3" json:"description,omitempty"`
 	// Unspecified until an index is created on this vector field.
-	Metric        Metric `protobuf:"varint,15,opt,name=metric,proto3,enum=segue.Metric" json:"metric,omitempty"`
+	Metric Metric `protobuf:"varint,15,opt,name=metric,proto3,enum=segue.Metric" json:"metric,omitempty"`
+	// Set on a string field that has enable_match, or is the input of a BM25 function.
+	Analyzer *Analyzer `protobuf:"bytes,16,opt,name=analyzer,proto3" json:"analyzer,omitempty"`
+	// Lets TEXT_MATCH read the field.
+	EnableMatch bool `protobuf:"varint,17,opt,name=enable_match,json=enableMatch,proto3" json:"enable_match,omitempty"`
+	// Set on a sparse vector field that stands for the terms of a string field. Its stored values are empty.
+	Bm25Function  *Bm25Function `protobuf:"bytes,18,opt,name=bm25_function,json=bm25Function,proto3" json:"bm25_function,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +425,203 @@ func (x *Field) GetMetric() Metric {
 	return Metric_METRIC_UNSPECIFIED
 }
 
+func (x *Field) GetAnalyzer() *Analyzer {
+	if x != nil {
+		return x.Analyzer
+	}
+	return nil
+}
+
+func (x *Field) GetEnableMatch() bool {
+	if x != nil {
+		return x.EnableMatch
+	}
+	return false
+}
+
+func (x *Field) GetBm25Function() *Bm25Function {
+	if x != nil {
+		return x.Bm25Function
+	}
+	return nil
+}
+
+type Bm25Function struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	InputFieldId  uint32                 `protobuf:"varint,3,opt,name=input_field_id,json=inputFieldId,proto3" json:"input_field_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bm25Function) Reset() {
+	*x = Bm25Function{}
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bm25Function) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bm25Function) ProtoMessage() {}
+
+func (x *Bm25Function) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bm25Function.ProtoReflect.Descriptor instead.
+func (*Bm25Function) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Bm25Function) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Bm25Function) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Bm25Function) GetInputFieldId() uint32 {
+	if x != nil {
+		return x.InputFieldId
+	}
+	return 0
+}
+
+// Divides a text into terms. The output of a tokenizer or a filter never changes: another output needs a new enum value.
+type Analyzer struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tokenizer Tokenizer              `protobuf:"varint,1,opt,name=tokenizer,proto3,enum=segue.Tokenizer" json:"tokenizer,omitempty"`
+	// Applied in this order.
+	Filters       []*TokenFilter `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Analyzer) Reset() {
+	*x = Analyzer{}
+	mi := &file_seguepb_schema_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Analyzer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Analyzer) ProtoMessage() {}
+
+func (x *Analyzer) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Analyzer.ProtoReflect.Descriptor instead.
+func (*Analyzer) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Analyzer) GetTokenizer() Tokenizer {
+	if x != nil {
+		return x.Tokenizer
+	}
+	return Tokenizer_TOKENIZER_STANDARD
+}
+
+func (x *Analyzer) GetFilters() []*TokenFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+type TokenFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  TokenFilterType        `protobuf:"varint,1,opt,name=type,proto3,enum=segue.TokenFilterType" json:"type,omitempty"`
+	// For STOP.
+	StopWords []string `protobuf:"bytes,2,rep,name=stop_words,json=stopWords,proto3" json:"stop_words,omitempty"`
+	// For LENGTH: the size of the longest token that is kept.
+	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenFilter) Reset() {
+	*x = TokenFilter{}
+	mi := &file_seguepb_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenFilter) ProtoMessage() {}
+
+func (x *TokenFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenFilter.ProtoReflect.Descriptor instead.
+func (*TokenFilter) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenFilter) GetType() TokenFilterType {
+	if x != nil {
+		return x.Type
+	}
+	return TokenFilterType_TOKEN_FILTER_TYPE_LOWERCASE
+}
+
+func (x *TokenFilter) GetStopWords() []string {
+	if x != nil {
+		return x.StopWords
+	}
+	return nil
+}
+
+func (x *TokenFilter) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 type Schema struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fields        []*Field               `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
@@ -318,7 +631,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +643,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +656,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Schema) GetFields() []*Field {
@@ -367,7 +680,7 @@ type ColumnData struct {
 
 func (x *ColumnData) Reset() {
 	*x = ColumnData{}
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +692,7 @@ func (x *ColumnData) String() string {
 func (*ColumnData) ProtoMessage() {}
 
 func (x *ColumnData) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +705,7 @@ func (x *ColumnData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnData.ProtoReflect.Descriptor instead.
 func (*ColumnData) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ColumnData) GetFieldId() uint32 {
@@ -441,7 +754,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +766,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +779,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HashRange) GetStart() uint64 {
@@ -487,7 +800,7 @@ var File_seguepb_schema_proto protoreflect.FileDescriptor
 
 const file_seguepb_schema_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/schema.proto\x12\x05segue\"\xfe\x03\n" +
+	"\x14seguepb/schema.proto\x12\x05segue\"\x88\x05\n" +
 	"\x05Field\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -506,8 +819,23 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\rpartition_key\x18\f \x01(\bR\fpartitionKey\x12(\n" +
 	"\rdefault_value\x18\r \x01(\fH\x00R\fdefaultValue\x88\x01\x01\x12 \n" +
 	"\vdescription\x18\x0e \x01(\tR\vdescription\x12%\n" +
-	"\x06metric\x18\x0f \x01(\x0e2\r.segue.MetricR\x06metricB\x10\n" +
-	"\x0e_default_value\".\n" +
+	"\x06metric\x18\x0f \x01(\x0e2\r.segue.MetricR\x06metric\x12+\n" +
+	"\banalyzer\x18\x10 \x01(\v2\x0f.segue.AnalyzerR\banalyzer\x12!\n" +
+	"\fenable_match\x18\x11 \x01(\bR\venableMatch\x128\n" +
+	"\rbm25_function\x18\x12 \x01(\v2\x13.segue.Bm25FunctionR\fbm25FunctionB\x10\n" +
+	"\x0e_default_value\"j\n" +
+	"\fBm25Function\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12$\n" +
+	"\x0einput_field_id\x18\x03 \x01(\rR\finputFieldId\"h\n" +
+	"\bAnalyzer\x12.\n" +
+	"\ttokenizer\x18\x01 \x01(\x0e2\x10.segue.TokenizerR\ttokenizer\x12,\n" +
+	"\afilters\x18\x02 \x03(\v2\x12.segue.TokenFilterR\afilters\"u\n" +
+	"\vTokenFilter\x12*\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x16.segue.TokenFilterTypeR\x04type\x12\x1d\n" +
+	"\n" +
+	"stop_words\x18\x02 \x03(\tR\tstopWords\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\".\n" +
 	"\x06Schema\x12$\n" +
 	"\x06fields\x18\x01 \x03(\v2\f.segue.FieldR\x06fields\"\x81\x01\n" +
 	"\n" +
@@ -519,7 +847,7 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x05nulls\x18\x05 \x01(\fR\x05nulls\"3\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end*\x92\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end*\xb5\x02\n" +
 	"\bDataType\x12\x19\n" +
 	"\x15DATA_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDATA_TYPE_BOOL\x10\x01\x12\x12\n" +
@@ -533,12 +861,23 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x0eDATA_TYPE_JSON\x10\t\x12\x13\n" +
 	"\x0fDATA_TYPE_ARRAY\x10\n" +
 	"\x12\x1a\n" +
-	"\x16DATA_TYPE_FLOAT_VECTOR\x10\v*\\\n" +
+	"\x16DATA_TYPE_FLOAT_VECTOR\x10\v\x12!\n" +
+	"\x1dDATA_TYPE_SPARSE_FLOAT_VECTOR\x10\f*m\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x18\n" +
 	"\x14METRIC_INNER_PRODUCT\x10\x02\x12\x11\n" +
-	"\rMETRIC_COSINE\x10\x03B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\rMETRIC_COSINE\x10\x03\x12\x0f\n" +
+	"\vMETRIC_BM25\x10\x04*=\n" +
+	"\tTokenizer\x12\x16\n" +
+	"\x12TOKENIZER_STANDARD\x10\x00\x12\x18\n" +
+	"\x14TOKENIZER_WHITESPACE\x10\x01*\xbd\x01\n" +
+	"\x0fTokenFilterType\x12\x1f\n" +
+	"\x1bTOKEN_FILTER_TYPE_LOWERCASE\x10\x00\x12\x1a\n" +
+	"\x16TOKEN_FILTER_TYPE_STOP\x10\x01\x12%\n" +
+	"!TOKEN_FILTER_TYPE_ENGLISH_STEMMER\x10\x02\x12\x1c\n" +
+	"\x18TOKEN_FILTER_TYPE_LENGTH\x10\x03\x12(\n" +
+	"$TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC\x10\x04B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_schema_proto_rawDescOnce sync.Once
@@ -552,26 +891,36 @@ func file_seguepb_schema_proto_rawDescGZIP() []byte {
 	return file_seguepb_schema_proto_rawDescData
 }
 
-var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_seguepb_schema_proto_goTypes = []any{
-	(DataType)(0),      // 0: segue.DataType
-	(Metric)(0),        // 1: segue.Metric
-	(*Field)(nil),      // 2: segue.Field
-	(*Schema)(nil),     // 3: segue.Schema
-	(*ColumnData)(nil), // 4: segue.ColumnData
-	(*HashRange)(nil),  // 5: segue.HashRange
+	(DataType)(0),        // 0: segue.DataType
+	(Metric)(0),          // 1: segue.Metric
+	(Tokenizer)(0),       // 2: segue.Tokenizer
+	(TokenFilterType)(0), // 3: segue.TokenFilterType
+	(*Field)(nil),        // 4: segue.Field
+	(*Bm25Function)(nil), // 5: segue.Bm25Function
+	(*Analyzer)(nil),     // 6: segue.Analyzer
+	(*TokenFilter)(nil),  // 7: segue.TokenFilter
+	(*Schema)(nil),       // 8: segue.Schema
+	(*ColumnData)(nil),   // 9: segue.ColumnData
+	(*HashRange)(nil),    // 10: segue.HashRange
 }
 var file_seguepb_schema_proto_depIdxs = []int32{
 	0, // 0: segue.Field.type:type_name -> segue.DataType
 	0, // 1: segue.Field.element_type:type_name -> segue.DataType
 	1, // 2: segue.Field.metric:type_name -> segue.Metric
-	2, // 3: segue.Schema.fields:type_name -> segue.Field
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: segue.Field.analyzer:type_name -> segue.Analyzer
+	5, // 4: segue.Field.bm25_function:type_name -> segue.Bm25Function
+	2, // 5: segue.Analyzer.tokenizer:type_name -> segue.Tokenizer
+	7, // 6: segue.Analyzer.filters:type_name -> segue.TokenFilter
+	3, // 7: segue.TokenFilter.type:type_name -> segue.TokenFilterType
+	4, // 8: segue.Schema.fields:type_name -> segue.Field
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_schema_proto_init() }
@@ -585,8 +934,8 @@ func file_seguepb_schema_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_schema_proto_rawDesc), len(file_seguepb_schema_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   4,
+			NumEnums:      4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,7 +119,7 @@ func addExternalFlags(flags *pflag.FlagSet, external *localcluster.ExternalServi
 
 func newUpCommand() *cobra.Command {
 	config := localcluster.Config{
-		Generation:       localcluster.NewGeneration,
+		Generation:       localcluster.LatestGeneration,
 		QueryNodeCount:   2,
 		DataNodeCount:    2,
 		ProxyCount:       2,

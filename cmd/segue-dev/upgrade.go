@@ -14,7 +14,7 @@ import (
 func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "upgrade",
-		Short: "Upgrade the cluster to generation 2 while it serves",
+		Short: "Upgrade the cluster to a later generation while it serves",
 		Args:  cobra.NoArgs,
 	}
 	options := setRolloutAction(command, (*localcluster.Cluster).Upgrade)
@@ -40,6 +40,9 @@ func setRolloutAction(
 ) *localcluster.UpgradeOptions {
 	options := &localcluster.UpgradeOptions{}
 	addRolloutFlags(command.Flags(), options)
+	command.Flags().
+		Uint32Var(&options.Generation, "newer", localcluster.NewGeneration, "the newer of the two generations")
+	command.Flags().Uint32Var(&options.OlderGeneration, "older", 0, "the older one (default: the one before --newer)")
 	binDirectory := command.Flags().String("bin-dir", "", "take the server binaries from this directory from now on")
 	setClusterAction(command, 2*time.Hour, func(ctx context.Context, cluster *localcluster.Cluster, _ []string) error {
 		if err := checkBinDirectory(*binDirectory); err != nil {

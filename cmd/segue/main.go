@@ -1,4 +1,4 @@
-// Command segue is the generation 2 server. It reads the formats of generations 1 and 2.
+// Command segue is the generation 3 server. It reads and writes the formats of generations 1 to 3.
 package main
 
 import (
@@ -10,7 +10,7 @@ import (
 func main() {
 	server.Main(server.Binary{
 		Name:       "segue",
-		Generation: 2,
+		Generation: 3,
 		Codecs:     allcodecs.NewSet(),
 		Roles: map[string][]string{
 			"proxy":       {node.CapabilityProxy},

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,12 +26,13 @@ var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 // options holds the flags of one role.
 type options struct {
-	node         node.Config
-	logLevel     slog.Level
-	pprofAddress string
-	security     securityOptions
-	proxy        proxy.Config
-	coordinator  coordinator.Config
+	maxGeneration uint32
+	node          node.Config
+	logLevel      slog.Level
+	pprofAddress  string
+	security      securityOptions
+	proxy         proxy.Config
+	coordinator   coordinator.Config
 }
 
 func (o *options) hasCapability(capabilities ...string) bool {
@@ -98,8 +100,10 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 		"address the bucket as BUCKET.HOST of --s3-endpoint, instead of HOST/BUCKET",
 	)
 	flags.Uint32Var(&o.node.LogCount, "log-count", 4, "number of write logs; applies only when the cluster is created")
-	flags.Uint32Var(&o.node.InitialGeneration, "initial-generation", o.node.Generation,
-		"generation whose formats are written; applies only when the cluster is created")
+	flags.Uint32Var(&o.maxGeneration, "max-generation", o.node.Generation,
+		"run as a server of this generation, which blocks the finalization of a later one")
+	flags.Uint32Var(&o.node.InitialGeneration, "initial-generation", 0,
+		"generation whose formats are written; applies only when the cluster is created (default: --max-generation)")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&o.pprofAddress, "pprof-listen", "", "loopback address of /debug/pprof/ (default: off)")
 	o.addSecurityFlags(flags)
@@ -133,7 +137,17 @@ func (o *options) resolveOptions(flags *pflag.FlagSet) (err error) {
 		}
 		o.node.CacheDirectory = filepath.Join(directory, "segue", o.node.ID)
 	}
+	binaryGeneration := o.node.Generation
+	o.node.Generation, o.node.InitialGeneration = o.maxGeneration, cmp.Or(o.node.InitialGeneration, o.maxGeneration)
 	switch {
+	// Generation 1 has other roles, so only its own binary runs as it.
+	case o.maxGeneration > binaryGeneration || o.maxGeneration < min(binaryGeneration, 2):
+		return fmt.Errorf(
+			"--max-generation %d is outside [%d, %d]",
+			o.maxGeneration,
+			min(binaryGeneration, 2),
+			binaryGeneration,
+		)
 	case !nodeIDPattern.MatchString(o.node.ID):
 		return fmt.Errorf("--id %q does not match %s", o.node.ID, nodeIDPattern)
 	case o.node.Zone != "" && !nodeIDPattern.MatchString(o.node.Zone):

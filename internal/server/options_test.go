@@ -121,8 +121,15 @@ func TestHelpShowsNoSecret(t *testing.T) {
 }
 
 func TestInitialGenerationMustBeWritable(t *testing.T) {
-	for generation, isValid := range map[string]bool{"0": false, "1": true, "2": true, "3": false} {
+	for generation, isValid := range map[string]bool{"1": true, "2": true, "3": false} {
 		_, err := parseOptions(node.CapabilityQuery, "--initial-generation="+generation)
+		require.Equal(t, isValid, err == nil, "generation %s: %v", generation, err)
+	}
+}
+
+func TestMaxGenerationMustHaveTheRolesOfTheBinary(t *testing.T) {
+	for generation, isValid := range map[string]bool{"0": false, "1": false, "2": true, "3": false} {
+		_, err := parseOptions(node.CapabilityQuery, "--max-generation="+generation)
 		require.Equal(t, isValid, err == nil, "generation %s: %v", generation, err)
 	}
 }

@@ -132,6 +132,9 @@ func TestCreateMissingFixtures(t *testing.T) {
 			for name, hasStringKeys := range fixtureCollections {
 				c.writeFixtureRows(name, hasStringKeys, files)
 			}
+			if generation >= 3 {
+				c.writeTextFixture()
+			}
 			for _, node := range c.readState().Nodes {
 				require.NoError(t, c.KillNode(c.ctx, node.ID))
 			}
@@ -165,7 +168,9 @@ func (c *testCluster) loadFixture(archive *zip.ReadCloser, generation format.Gen
 	}
 	versions := format.Versions{}
 	for _, file := range archive.File {
-		if key, isObject := strings.CutPrefix(file.Name, fixtureBucketPrefix); isObject {
+		// As in the move of a cluster to another bucket, the copy omits the names of its source.
+		key, isObject := strings.CutPrefix(file.Name, fixtureBucketPrefix)
+		if isObject && !strings.HasPrefix(key, "bucket-names/") {
 			data, err := fs.ReadFile(archive, file.Name)
 			require.NoError(c.t, err)
 			_, err = c.store.Put(c.ctx, key, data, objstore.PutOptions{})
@@ -211,6 +216,9 @@ func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
 				})
 			}
 			checkRows("_restored")
+			if generation >= 3 {
+				c.checkTextFixture()
+			}
 			if generation < localcluster.NewGeneration {
 				c.upgradeUntil(localcluster.StageRestarted)
 				checkRows("_restarted")

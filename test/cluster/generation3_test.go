@@ -1,69 +1,74 @@
 package cluster
 
 import (
-	"maps"
-	"os"
-	"os/exec"
+	"fmt"
 	"path/filepath"
 	"testing"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/dev/localcluster"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
-func TestAThirdGenerationNeedsOnlyItsCodecsAndATableRow(t *testing.T) {
-	t.Parallel()
-	binary := filepath.Join(binDirectory, "generation3")
-	build := exec.Command("go", "build", "-trimpath", "-o", binary, "../generation3")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	c := startCluster(
-		t,
-		localcluster.Config{Generation: 1, Binaries: map[uint32]string{3: binary}, ServerFlags: map[string][]string{
-			localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s"},
-		}},
-	)
-	items := c.createCollection("items", 2)
-	items.writeRows(500)
-	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "oldest", "items"))
-	// The third generation links no codec of the first.
-	c.requireNodeRefused(3, "cannot write generation 1")
-	c.upgradeUntil(localcluster.StageConverted)
-	items.writeRows(3000)
-	require.NoError(t, c.admin.CreateSnapshot(c.ctx, "before", "items"))
-	snapshot := *items
-	snapshot.name, snapshot.versions = "restored", maps.Clone(items.versions)
-
-	options := localcluster.UpgradeOptions{Generation: 3, Until: localcluster.StageRestarted}
-	require.NoError(t, c.Upgrade(c.ctx, options))
-	items.writeRows(500)
-	items.flush()
-	require.Equal(t, []uint32{2}, c.getSegmentVersions())
-	require.NoError(t, c.Rollback(c.ctx, options))
-	items.checkRows()
-
-	require.NoError(t, c.Upgrade(c.ctx, localcluster.UpgradeOptions{Generation: 3}))
-	items.writeRows(500)
-	require.NotEmpty(t, c.readChunks()[3])
-	require.Empty(t, c.readChunks()[2])
-	c.restartWithEmptyCaches()
-	items.checkRows()
-	require.Equal(t, []uint32{3}, c.getSegmentVersions())
-	require.NoError(t, c.admin.RestoreSnapshot(c.ctx, "before", snapshot.name))
-	snapshot.checkRows()
-	require.ErrorContains(t, c.admin.RestoreSnapshot(c.ctx, "oldest", "unreadable"), "cannot read the snapshot")
-
-	require.ErrorIs(t, c.Rollback(c.ctx, options), admin.ErrRefused)
-	c.requireNodeRefused(2, "committed to generation 3")
+// createSparseCollection returns the reason of a refusal, or "".
+func (r *releaseTest) createSparseCollection() string {
+	encoded, err := proto.Marshal(&schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{
+		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
+		{Name: "sparse", DataType: schemapb.DataType_SparseFloatVector},
+	}})
+	require.NoError(r.t, err)
+	var status *commonpb.Status
+	status, err = r.collections[0].client.CreateCollection(
+		r.ctx, &milvuspb.CreateCollectionRequest{CollectionName: "sparse", Schema: encoded})
+	require.NoError(r.t, err)
+	return status.GetReason()
 }
 
-func (c *testCluster) requireNodeRefused(generation uint32, expectedMessage string) {
-	_, err := c.AddNode(c.ctx, localcluster.RoleQuery, localcluster.NodeOptions{Generation: generation})
-	var exit *localcluster.ExitError
-	require.ErrorAs(c.t, err, &exit)
-	require.Equal(c.t, 78, exit.ExitCode)
-	require.Contains(c.t, exit.Output, expectedMessage)
+func TestPreviousReleaseUpgradesToGeneration3UnderLoad(t *testing.T) {
+	for _, generation := range []uint32{localcluster.OldGeneration, localcluster.NewGeneration} {
+		t.Run(fmt.Sprint("from generation ", generation), func(t *testing.T) {
+			r := startPreviousRelease(t, generation)
+			options := localcluster.UpgradeOptions{
+				Generation:      localcluster.LatestGeneration,
+				OlderGeneration: generation,
+				Until:           localcluster.StageRestarted,
+			}
+			r.runUnderLoad("restarted", func() error { return r.Upgrade(r.ctx, options) })
+			require.Contains(t, r.createSparseCollection(), "run `seguectl upgrade finalize`")
+			r.runUnderLoad("rolled back", func() error { return r.Rollback(r.ctx, options) })
+			r.requireServer(r.previousDirectory, generation)
+
+			options.Until = localcluster.StageConverted
+			r.runUnderLoad("upgraded", func() error { return r.Upgrade(r.ctx, options) })
+			require.Empty(t, r.createSparseCollection())
+			require.ErrorIs(t, r.Rollback(r.ctx, options), admin.ErrRefused)
+			require.Equal(t, r.previousDirectory, filepath.Dir(r.readState().Config.Binaries[generation]))
+			r.requireNodeRefused(generation, "committed to generation 3")
+			r.checkBucket()
+		})
+	}
+}
+
+func TestFirstUseOfAFeatureCommitsGeneration3WithoutARewrite(t *testing.T) {
+	t.Parallel()
+	r := &releaseTest{testCluster: startCluster(t, localcluster.Config{Generation: localcluster.NewGeneration})}
+	items := r.createCollection("items", 2)
+	r.collections = append(r.collections, items)
+	items.writeRows(500)
+	items.flush()
+	segments := items.listSegments()
+	require.Contains(t, r.createSparseCollection(), "the cluster writes generation 2")
+	options := localcluster.UpgradeOptions{Generation: localcluster.LatestGeneration}
+	require.NoError(t, r.Upgrade(r.ctx, options))
+	require.Empty(t, r.createSparseCollection())
+	r.requireNodeRefused(localcluster.NewGeneration, "committed to generation 3")
+	for index, segment := range items.listSegments() {
+		require.Equal(t, segments[index].GetId(), segment.GetId())
+	}
+	items.checkRows()
 }

@@ -116,7 +116,7 @@ func TestUpgradeRunAndRollbackThroughACommandContinueAfterAKill(t *testing.T) {
 	rollback := append([]string{"upgrade", "rollback"}, flags...)
 
 	items.runUnderLoad(func() error { return c.interruptAndRepeat("restart query-", nil, run...) })
-	c.requireNodes(2, "stream")
+	c.requireNodes(3, "stream")
 	items.runUnderLoad(func() error { return c.interruptAndRepeat("restart proxy-", nil, rollback...) })
 	c.requireNodes(1, "index")
 

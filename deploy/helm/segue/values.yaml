@@ -1,5 +1,5 @@
-# The generation of the image's server: 1 has index nodes, and 2 has stream nodes in their place.
-generation: 2
+# The generation that the image's server runs as: 1 has index nodes, and 2 and 3 have stream nodes in their place.
+generation: 3
 # Required. deploy/Dockerfile builds one.
 image: ""
 imagePullSecrets: []

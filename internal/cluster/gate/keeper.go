@@ -18,6 +18,9 @@ import (
 // ErrClusterReplaced reports a cluster record with another cluster ID than the first that the process has read.
 var ErrClusterReplaced = errors.New("the bucket now belongs to another cluster")
 
+// ErrNotFinalized reports the use of a feature that binaries which the gate still admits would misread.
+var ErrNotFinalized = errors.New("the feature needs a later generation")
+
 // Keeper holds a process's latest copy of the cluster record and changes the gate in the bucket.
 type Keeper struct {
 	catalog    *catalog.Catalog
@@ -147,4 +150,20 @@ func (k *Keeper) CheckWriteGeneration(ctx context.Context, generation format.Gen
 		)
 	}
 	return nil
+}
+
+// RequireGeneration precedes the first stored use of a feature of generation. It commits a gate that is armed for
+// generation or a later one, and returns ErrNotFinalized if the cluster is still below that.
+func (k *Keeper) RequireGeneration(ctx context.Context, generation format.Generation) error {
+	if k.GetWriteGeneration() >= generation {
+		return nil
+	}
+	stored, err := k.Apply(ctx, func(gate *seguepb.Gate) bool {
+		return gate.GetTargetGeneration() >= generation && Commit(gate)
+	})
+	if err == nil && GetWriteGeneration(stored) < generation {
+		return fmt.Errorf("%w: the cluster writes generation %d; upgrade every node to generation %d, "+
+			"and run `seguectl upgrade finalize`", ErrNotFinalized, GetWriteGeneration(stored), generation)
+	}
+	return err
 }

@@ -106,7 +106,7 @@ func TestReservedPortRangesAreDisjoint(t *testing.T) {
 
 func TestInvalidConfigNamesTheValue(t *testing.T) {
 	for expected, config := range map[string]Config{
-		"generation is 3":      {Generation: 3},
+		"generation is 4":      {Generation: 4},
 		"replica count is 3":   {ReplicaCount: 3},
 		"data nodes is -1":     {DataNodeCount: -1},
 		"base port is 65530":   {BasePort: 65530},

@@ -36,10 +36,12 @@ const (
 // AllRoles is the key of Config.ServerFlags that applies to every role.
 const AllRoles = "all"
 
-// The generations between which Upgrade and Rollback move a cluster.
+// The generations between which Upgrade and Rollback move a cluster by default.
 const (
 	OldGeneration = 1
 	NewGeneration = 2
+	// LatestGeneration has the files of NewGeneration, and the same binary.
+	LatestGeneration = 3
 )
 
 type release struct {
@@ -48,8 +50,9 @@ type release struct {
 }
 
 var releases = map[uint32]release{
-	OldGeneration: {"segue-gen1", rollout.ListRoles(OldGeneration)},
-	NewGeneration: {"segue", rollout.ListRoles(NewGeneration)},
+	OldGeneration:    {"segue-gen1", rollout.ListRoles(OldGeneration)},
+	NewGeneration:    {"segue", rollout.ListRoles(NewGeneration)},
+	LatestGeneration: {"segue", rollout.ListRoles(LatestGeneration)},
 }
 
 // getRelease returns the roles of a generation, and the path of its binary. An unknown generation has no roles.
@@ -94,7 +97,7 @@ type Config struct {
 	// BinDirectory holds segue and segue-gen1. Default: the directory of DevBinary.
 	BinDirectory string `json:"bin_directory"`
 	// Binaries replaces the server of a generation by an absolute path. It may add a generation after
-	// NewGeneration, which then has the same roles.
+	// LatestGeneration, which then has the same roles.
 	Binaries map[uint32]string `json:"binaries,omitempty"`
 	// DevBinary is segue-dev, which runs the services. Default: this executable, so tests must set it.
 	DevBinary string `json:"dev_binary"`

@@ -86,6 +86,10 @@ func (c *Cluster) buildServerCommand(state *State, node *Node) (command, environ
 	}
 	environment = []string{"GOMAXPROCS=" + strconv.Itoa(config.getCoreCount(node.Role))}
 	environment = append(environment, memory.LimitFileVariable+"="+c.getMemoryLimitPath(node.ID))
+	if node.Generation == NewGeneration {
+		// A release of that generation ignores the variable.
+		environment = append(environment, fmt.Sprint("SEGUE_MAX_GENERATION=", NewGeneration))
+	}
 	if node.Zone != "" {
 		// A release without --zone ignores the variable.
 		environment = append(environment, "SEGUE_ZONE="+node.Zone)

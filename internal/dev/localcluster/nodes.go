@@ -81,7 +81,7 @@ func (c *Cluster) AddNode(ctx context.Context, role string, options NodeOptions)
 		generation := cmp.Or(options.Generation, state.Config.Generation)
 		if options.Generation == 0 && state.Config.checkRole(role, generation) != nil {
 			// The role exists only in the other generation, as when an operator upgrades by hand.
-			generation = OldGeneration + NewGeneration - generation
+			generation = OldGeneration + NewGeneration - min(generation, NewGeneration)
 		}
 		if err := state.Config.checkRole(role, generation); err != nil {
 			return err

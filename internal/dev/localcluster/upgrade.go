@@ -31,6 +31,8 @@ type UpgradeOptions struct {
 	Until Stage
 	// Generation is the newer of the two generations. The default is NewGeneration.
 	Generation uint32
+	// OlderGeneration defaults to the one before Generation.
+	OlderGeneration uint32
 	// OneAtATime drains the next node only when the previous one is ready.
 	OneAtATime bool
 	// WipeCaches empties each node's cache during its restart.
@@ -44,14 +46,14 @@ type UpgradeOptions struct {
 // an interrupted run. Like a process supervisor, it restarts the nodes that exit meanwhile.
 func (c *Cluster) Upgrade(ctx context.Context, options UpgradeOptions) error {
 	newer := cmp.Or(options.Generation, NewGeneration)
-	return c.runRollout(ctx, rollout.Upgrade, newer-1, newer, options)
+	return c.runRollout(ctx, rollout.Upgrade, cmp.Or(options.OlderGeneration, newer-1), newer, options)
 }
 
-// Rollback moves the cluster to the generation before options.Generation in the same way. Once the gate is
+// Rollback moves the cluster to options.OlderGeneration in the same way. Once the gate is
 // committed, it changes nothing and returns admin.ErrRefused.
 func (c *Cluster) Rollback(ctx context.Context, options UpgradeOptions) error {
 	newer := cmp.Or(options.Generation, NewGeneration)
-	return c.runRollout(ctx, rollout.Rollback, newer, newer-1, options)
+	return c.runRollout(ctx, rollout.Rollback, newer, cmp.Or(options.OlderGeneration, newer-1), options)
 }
 
 func (c *Cluster) runRollout(

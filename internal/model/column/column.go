@@ -5,6 +5,7 @@
 //	int8 to int64   8 bytes, little-endian int64
 //	float, double   8 bytes, little-endian float64
 //	float vector    4 * dimension bytes, little-endian float32
+//	sparse vector   variable, pairs of a uint32 index and a float32, by ascending index
 //	string          variable, UTF-8
 //	JSON, array     variable, JSON text
 package column

@@ -41,6 +41,8 @@ const (
 	Rehearsal
 	// Downgrade is the knowledge of a downgrading gate, and a log owner's refusal of newer records.
 	Downgrade
+	// SparseSearch is sparse vector fields, BM25 functions and TEXT_MATCH.
+	SparseSearch
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -74,6 +76,7 @@ var definitions = []struct {
 	{CompoundSearch, "compound_search", 0},
 	{Rehearsal, "rehearsal", 0},
 	{Downgrade, "downgrade", 0},
+	{SparseSearch, "sparse_search", 3},
 }
 
 // GetSupported returns the features of this binary.

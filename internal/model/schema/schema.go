@@ -48,6 +48,27 @@ func IsVector(field *seguepb.Field) bool {
 	return GetTypeProperties(field.GetType()).VectorKind == DenseVector
 }
 
+// IsSparse reports whether field holds sparse vectors, or is the output of a BM25 function.
+func IsSparse(field *seguepb.Field) bool {
+	return GetTypeProperties(field.GetType()).VectorKind == SparseVector
+}
+
+// IsSearchable reports whether field can be the field of a search. No filter can read such a field.
+func IsSearchable(field *seguepb.Field) bool {
+	return GetTypeProperties(field.GetType()).VectorKind != NoVector
+}
+
+// IsFunctionOutput reports whether field has no values of its own, so that clients neither write nor read it.
+func IsFunctionOutput(field *seguepb.Field) bool { return field.GetBm25Function() != nil }
+
+// GetMinGeneration returns the first generation whose servers know the type and the properties of field.
+func GetMinGeneration(field *seguepb.Field) uint32 {
+	if IsSparse(field) || field.GetAnalyzer() != nil {
+		return 3
+	}
+	return 1
+}
+
 // NewColumn returns an empty column with the layout of field.
 func NewColumn(field *seguepb.Field) column.Column {
 	width := GetTypeProperties(field.GetType()).Width

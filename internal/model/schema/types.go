@@ -17,6 +17,7 @@ const (
 	TypeJSON   = seguepb.DataType_DATA_TYPE_JSON
 	TypeArray  = seguepb.DataType_DATA_TYPE_ARRAY
 	TypeVector = seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
+	TypeSparse = seguepb.DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR
 )
 
 // VectorKind selects the index that searches a field.
@@ -26,6 +27,7 @@ type VectorKind uint8
 const (
 	NoVector VectorKind = iota
 	DenseVector
+	SparseVector
 )
 
 // TypeProperties describes a field type.
@@ -51,6 +53,7 @@ var typeProperties = [...]TypeProperties{
 	TypeJSON:   {Name: "JSON"},
 	TypeArray:  {Name: "Array"},
 	TypeVector: {Name: "FloatVector", Width: 4, VectorKind: DenseVector},
+	TypeSparse: {Name: "SparseFloatVector", VectorKind: SparseVector},
 }
 
 // GetTypeProperties returns the properties of a field type, or zero ones if this release lacks it.

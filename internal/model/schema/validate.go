@@ -76,6 +76,8 @@ func CheckValue(field *seguepb.Field, values *column.Column, row int) error {
 		return jsonvalue.CheckForStorage(values.Bytes(row))
 	case TypeVector:
 		return CheckVector(column.Cast[float32](values.Bytes(row)))
+	case TypeSparse:
+		return CheckSparseVector(values.Bytes(row))
 	}
 	return nil
 }

@@ -22,13 +22,18 @@ type Step struct {
 	Blockers []string `json:"blockers"`
 }
 
-// FindNewestGeneration returns the newest generation that this binary or any node knows.
+// FindNewestGeneration returns the target of the upgrade that is in progress, or else the newest generation that this
+// binary or any node knows.
 func FindNewestGeneration(cluster *seguepb.ClusterStatus) format.Generation {
-	target := slices.Max(slices.Collect(maps.Keys(format.Generations)))
+	target := cluster.GetWriteGeneration()
 	for _, node := range cluster.GetNodes() {
 		target = max(target, node.GetRegistration().GetGeneration())
 	}
-	return target
+	isConverting := cluster.GetGate() == "committed" && !cluster.GetStorage().GetConverted()
+	if target > cluster.GetWriteGeneration() || isConverting {
+		return target
+	}
+	return max(target, slices.Max(slices.Collect(maps.Keys(format.Generations))))
 }
 
 // PlanUpgrade returns the steps, in order, that lead to FindNewestGeneration.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -162,5 +163,7 @@ func (c *client) describeCollection(ctx context.Context, name string) (*collecti
 	if err != nil {
 		return nil, err
 	}
+	// No file and no request has values of these fields.
+	decoded.Fields = slices.DeleteFunc(decoded.Fields, schema.IsFunctionOutput)
 	return &collection{description, decoded, schema.FindPrimaryKey(decoded)}, nil
 }

@@ -25,6 +25,11 @@ func (b *rowBuilder) appendJSONValue(output *target, text string) error {
 		return nil
 	case field.GetType() == schema.TypeVector:
 		return appendJSONVector(output, text)
+	case field.GetType() == schema.TypeSparse:
+		// Parquet and CSV files hold the JSON text in a string.
+		vector, err := schema.ParseSparseJSON(jsonvalue.UnwrapDocument([]byte(text)))
+		output.values.Append(vector)
+		return err
 	case field.GetType() == schema.TypeArray:
 		return appendJSONArray(output, text)
 	}
@@ -140,6 +145,8 @@ func formatJSONValue(output []byte, dataType seguepb.DataType, values *column.Co
 	switch dataType {
 	case schema.TypeJSON, schema.TypeArray:
 		return appendSingleLine(output, string(values.Bytes(row)))
+	case schema.TypeSparse:
+		return schema.AppendSparseJSON(output, values.Bytes(row))
 	case schema.TypeVector:
 		separator := byte('[')
 		for _, value := range column.Cast[float32](values.Bytes(row)) {

@@ -15,7 +15,7 @@ import (
 // a file can have then hold 16 TiB.
 const rowGroupGrowthBytes = 32 << 10
 
-// parquetSink writes Parquet with page checksums. Vectors and arrays are lists, and JSON is text.
+// parquetSink writes Parquet with page checksums. Vectors and arrays are lists, and JSON and sparse vectors are text.
 type parquetSink struct {
 	schema *seguepb.Schema
 	writer *parquet.GenericWriter[any]
@@ -43,7 +43,7 @@ func newParquetSink(output io.Writer, collectionSchema *seguepb.Schema, definiti
 		switch field.GetType() {
 		case schema.TypeVector, schema.TypeArray:
 			options = append(options, parquet.SkipPageBounds(field.GetName(), "list", "element"))
-		case schema.TypeJSON:
+		case schema.TypeJSON, schema.TypeSparse:
 			options = append(options, parquet.SkipPageBounds(field.GetName()))
 		}
 	}
@@ -73,7 +73,7 @@ func newParquetNode(field *seguepb.Field) parquet.Node {
 		node = parquet.Leaf(parquet.DoubleType)
 	case schema.TypeString:
 		node = parquet.String()
-	case schema.TypeJSON:
+	case schema.TypeJSON, schema.TypeSparse:
 		node = parquet.JSON()
 	default:
 		node = parquet.Int(schema.GetTypeProperties(leafType).IntegerBits)
@@ -103,6 +103,8 @@ func getParquetValue(dataType seguepb.DataType, values *column.Column, row int) 
 		return parquet.FloatValue(float32(values.Float64(row)))
 	case schema.TypeDouble:
 		return parquet.DoubleValue(values.Float64(row))
+	case schema.TypeSparse:
+		return parquet.ByteArrayValue(schema.AppendSparseJSON(nil, values.Bytes(row)))
 	}
 	return parquet.ByteArrayValue(values.Bytes(row))
 }

@@ -29,17 +29,19 @@ func TestDescribedSchemaCreatesTheSameCollection(t *testing.T) {
 
 func TestInvalidSchemaIsRefusedByName(t *testing.T) {
 	for expected, modifySchema := range map[string]func(*schemapb.CollectionSchema){
-		"data type SparseFloatVector": func(s *schemapb.CollectionSchema) { s.Fields[0].DataType = schemapb.DataType_SparseFloatVector },
-		"nullable vector":             func(s *schemapb.CollectionSchema) { s.Fields[0].Nullable = true },
-		`dim is "32769"`:              func(s *schemapb.CollectionSchema) { s.Fields[0].TypeParams = makePairs("dim", "32769") },
-		"0 vector fields":             func(s *schemapb.CollectionSchema) { s.Fields = s.Fields[1:] },
-		"0 primary keys":              func(s *schemapb.CollectionSchema) { s.Fields[1].IsPrimaryKey = false },
-		"occurs twice":                func(s *schemapb.CollectionSchema) { s.Fields[2].Name = "id" },
-		`"$position"`:                 func(s *schemapb.CollectionSchema) { s.Fields[2].Name = "$position" },
-		"default value":               func(s *schemapb.CollectionSchema) { s.Fields[2].DefaultValue = s.Fields[4].DefaultValue },
-		"array element type JSON":     func(s *schemapb.CollectionSchema) { s.Fields[6].ElementType = schemapb.DataType_JSON },
-		"schema functions":            func(s *schemapb.CollectionSchema) { s.Functions = []*schemapb.FunctionSchema{{}} },
-		"collection.ttl.seconds":      func(s *schemapb.CollectionSchema) { s.Properties = makePairs("collection.ttl.seconds", "60") },
+		"data type BinaryVector":  func(s *schemapb.CollectionSchema) { s.Fields[0].DataType = schemapb.DataType_BinaryVector },
+		"nullable vector":         func(s *schemapb.CollectionSchema) { s.Fields[0].Nullable = true },
+		`dim is "32769"`:          func(s *schemapb.CollectionSchema) { s.Fields[0].TypeParams = makePairs("dim", "32769") },
+		"0 vector fields":         func(s *schemapb.CollectionSchema) { s.Fields = s.Fields[1:] },
+		"0 primary keys":          func(s *schemapb.CollectionSchema) { s.Fields[1].IsPrimaryKey = false },
+		"occurs twice":            func(s *schemapb.CollectionSchema) { s.Fields[2].Name = "id" },
+		`"$position"`:             func(s *schemapb.CollectionSchema) { s.Fields[2].Name = "$position" },
+		"default value":           func(s *schemapb.CollectionSchema) { s.Fields[2].DefaultValue = s.Fields[4].DefaultValue },
+		"array element type JSON": func(s *schemapb.CollectionSchema) { s.Fields[6].ElementType = schemapb.DataType_JSON },
+		"schema functions": func(s *schemapb.CollectionSchema) {
+			s.Functions = []*schemapb.FunctionSchema{{Name: "f", Type: schemapb.FunctionType_TextEmbedding}}
+		},
+		"collection.ttl.seconds": func(s *schemapb.CollectionSchema) { s.Properties = makePairs("collection.ttl.seconds", "60") },
 	} {
 		collectionSchema, backend := makeSchema(), &memoryBackend{}
 		modifySchema(collectionSchema)

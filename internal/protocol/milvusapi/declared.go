@@ -9,9 +9,14 @@ import (
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
-// ListDeclaredTargets returns the targets of the collection's partition key and of its scalar index definitions.
+// ListDeclaredTargets returns the targets of the collection's partition key, its enable_match fields and its scalar index definitions.
 func ListDeclaredTargets(record *seguepb.CollectionRecord) (targets []filter.IndexTarget) {
 	for _, field := range record.GetSchema().GetFields() {
+		if field.GetEnableMatch() {
+			// A string field is a valid target.
+			terms, _ := filter.NewIndexTarget(record.GetSchema(), field.GetId(), nil, true)
+			targets = append(targets, terms)
+		}
 		if field.GetPartitionKey() {
 			targets = append(targets, filter.GetFieldTarget(record.GetSchema(), field.GetId()))
 		}

@@ -101,6 +101,9 @@ func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) 
 	if schema.IsVector(field) {
 		return decodeVectors(field, data, rowCount)
 	}
+	if schema.IsSparse(field) {
+		return decodeSparseVectors(field, data, rowCount)
+	}
 	source, err := newValueSource(field, data.GetScalars())
 	if err != nil {
 		return decoded, err
@@ -154,7 +157,7 @@ func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) 
 // appendOmittedValue appends what field has in a row that omits it, and reports whether a row may.
 func appendOmittedValue(target *column.Column, field *seguepb.Field) (isOptional bool) {
 	switch {
-	case field.DefaultValue != nil:
+	case field.DefaultValue != nil || schema.IsFunctionOutput(field):
 		target.Append(field.DefaultValue)
 	case field.GetDynamic():
 		target.Append([]byte("{}"))

@@ -90,6 +90,9 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 			},
 		}}
 		return data, nil
+	case schema.TypeSparse:
+		data.Field = &schemapb.FieldData_Vectors{Vectors: encodeSparseVectors(values)}
+		return data, nil
 	case schema.TypeBool:
 		scalars = wrapBools(mapRows(values, func(row int) bool { return values.Data[row] != 0 }))
 	case schema.TypeInt8, schema.TypeInt16, schema.TypeInt32:

@@ -42,9 +42,16 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 		}
 		if name == "*" {
 			for _, field := range collectionSchema.GetFields() {
-				resolved.addField(field)
+				if !schema.IsFunctionOutput(field) {
+					resolved.addField(field)
+				}
 			}
-		} else if field := schema.FindFieldByName(collectionSchema, name); field != nil {
+		} else if field := schema.FindFieldByName(collectionSchema, name); schema.IsFunctionOutput(field) {
+			return resolved, newInvalidError(
+				"output field %q is the output of a BM25 function, and has no values",
+				name,
+			)
+		} else if field != nil {
 			resolved.addField(field)
 		} else if key, isKey := parseDynamicKey(name); !isKey {
 			return resolved, newUnsupportedError("the expression %.255q in output_fields", name)

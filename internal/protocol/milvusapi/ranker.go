@@ -145,6 +145,8 @@ func normalizeScore(score float64, metric seguepb.Metric) float64 {
 	switch metric {
 	case seguepb.Metric_METRIC_COSINE:
 		return (1 + score) / 2
+	case seguepb.Metric_METRIC_BM25:
+		return 2 * math.Atan(score) / math.Pi
 	case seguepb.Metric_METRIC_INNER_PRODUCT:
 		return 0.5 + math.Atan(score)/math.Pi
 	}

@@ -29,6 +29,7 @@ var milvusTypes = [...]schemapb.DataType{
 	schema.TypeJSON:   schemapb.DataType_JSON,
 	schema.TypeArray:  schemapb.DataType_Array,
 	schema.TypeVector: schemapb.DataType_FloatVector,
+	schema.TypeSparse: schemapb.DataType_SparseFloatVector,
 }
 
 func decodeType(milvusType schemapb.DataType) (seguepb.DataType, error) {
@@ -86,8 +87,6 @@ func CheckNewFieldName(name string) error {
 // decodeStoredSchema applies only the rules that the collections of every release satisfy.
 func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 	switch {
-	case len(source.GetFunctions()) > 0:
-		return nil, newUnsupportedError("schema functions")
 	case len(source.GetStructArrayFields()) > 0:
 		return nil, newUnsupportedError("struct array fields")
 	case source.GetEnableNamespace():
@@ -120,7 +119,7 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 		if field.PrimaryKey {
 			keyCount++
 		}
-		if schema.IsVector(field) {
+		if schema.IsSearchable(field) {
 			vectorCount++
 		}
 		decoded.Fields = append(decoded.Fields, field)
@@ -144,7 +143,7 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 	for index, field := range decoded.Fields {
 		field.Id = uint32(schema.FirstFieldID + index)
 	}
-	return decoded, nil
+	return decoded, decodeTextSettings(decoded, source)
 }
 
 func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
@@ -174,9 +173,7 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("only the primary key can have auto_id")
 	case len(source.GetIndexParams()) > 0:
 		return nil, newUnsupportedError("index_params in a schema; pass them to CreateIndex")
-	case source.GetIsFunctionOutput():
-		return nil, newUnsupportedError("schema functions (is_function_output)")
-	case dataType == schema.TypeVector && field.Nullable:
+	case schema.IsSearchable(field) && field.Nullable:
 		return nil, newUnsupportedError("nullable vector fields")
 	case len(field.Description) > maxAttributeBytes:
 		return nil, newInvalidError(
@@ -319,6 +316,7 @@ func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 		Name:        collection.GetName(),
 		Description: string(getAttribute(collection, descriptionKey)),
 		DbName:      defaultDatabase,
+		Functions:   encodeFunctions(getSchema(collection)),
 	}
 	for _, field := range getSchema(collection).GetFields() {
 		if field.GetDynamic() {
@@ -340,16 +338,17 @@ func encodeField(field *seguepb.Field) *schemapb.FieldSchema {
 		}
 	}
 	return &schemapb.FieldSchema{
-		FieldID:        int64(field.GetId()),
-		Name:           field.GetName(),
-		Description:    field.GetDescription(),
-		DataType:       milvusTypes[field.GetType()],
-		ElementType:    milvusTypes[field.GetElementType()],
-		TypeParams:     toPairs(parameters),
-		IsPrimaryKey:   field.GetPrimaryKey(),
-		AutoID:         field.GetAutoId(),
-		IsPartitionKey: field.GetPartitionKey(),
-		Nullable:       field.GetNullable(),
-		DefaultValue:   encodeDefaultValue(field),
+		FieldID:          int64(field.GetId()),
+		Name:             field.GetName(),
+		Description:      field.GetDescription(),
+		DataType:         milvusTypes[field.GetType()],
+		ElementType:      milvusTypes[field.GetElementType()],
+		TypeParams:       toPairs(parameters),
+		IsPrimaryKey:     field.GetPrimaryKey(),
+		AutoID:           field.GetAutoId(),
+		IsPartitionKey:   field.GetPartitionKey(),
+		Nullable:         field.GetNullable(),
+		DefaultValue:     encodeDefaultValue(field),
+		IsFunctionOutput: schema.IsFunctionOutput(field),
 	}
 }

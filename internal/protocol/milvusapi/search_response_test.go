@@ -36,6 +36,8 @@ func appendRandomValue(random *rand.Rand, field *seguepb.Field, values *column.C
 		values.Append([]byte("[1,-2]"))
 	case dataType == schema.TypeVector:
 		values.Append(column.Cast[byte]([]float32{random.Float32(), random.Float32()}))
+	case dataType == schema.TypeSparse:
+		values.Append(schema.AppendSparseElement(nil, random.Uint32N(9), random.Float32()))
 	default:
 		values.AppendInt64(int64(int8(random.Uint32())))
 	}
@@ -63,7 +65,7 @@ func TestSearchResponseEncodesTheMessageOfEncodeResult(t *testing.T) {
 		for range result.HitCounts[0] + result.HitCounts[1] {
 			result.Distances = append(result.Distances, random.Float32())
 		}
-		request := makeSearch(t, nil, "round_decimal", strconv.Itoa(random.IntN(4)-1))
+		request := makeSearch(t, nil, "anns_field", "vector", "round_decimal", strconv.Itoa(random.IntN(4)-1))
 		request.OutputFields = []string{"color"}
 		for index, field := range fields {
 			field.Id = uint32(100 + index)

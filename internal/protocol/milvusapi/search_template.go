@@ -10,6 +10,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -104,6 +106,9 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	}
 	if t.plan.parameters.iterator.isIterator || t.plan.parameters.grouping.fieldName != "" ||
 		t.plan.search.Offset > 0 || t.plan.output.hasRedundantKeys() {
+		return nil
+	}
+	if schema.IsSparse(t.plan.search.Field) {
 		return nil
 	}
 	vector := make([]byte, 4*t.plan.search.Field.GetDimension())

@@ -17,6 +17,7 @@ var (
 		inline_pq rearrange pq_cache_size pq_read_page_cache_size pq_read_io_engine num_entry_points vectors_beamwidth
 		graph_degree intermediate_graph_degree build_algo cache_dataset_on_device adapt_for_cpu
 		itopk_size search_width team_size min_iterations max_iterations drop_ratio_build drop_ratio_search
+		inverted_index_algo dim_max_score_ratio
 		json_path json_cast_type bitmap_cardinality_limit indexoffsetcache.enabled min_gram max_gram`)
 	ignoredReadParameters = makeNameSet(`limit search_iter_batch_size guarantee_timestamp cluster_id
 		reduce_stop_for_best page_retain_order expr_use_json_stats
@@ -48,7 +49,8 @@ func checkReadParameter(key, value string) error {
 // checkIndexParameter checks a parameter of CreateIndex.
 func checkIndexParameter(key, value string) error {
 	// The Go client puts the name graph_degree in quotes.
-	if key == "metric_type" || key == "params" || isOff(value) || ignoredTuningParameters[strings.Trim(key, `"`)] {
+	isApplied := key == "metric_type" || key == "params" || key == "bm25_k1" || key == "bm25_b"
+	if isApplied || isOff(value) || ignoredTuningParameters[strings.Trim(key, `"`)] {
 		return nil
 	}
 	return newUnsupportedError("the index parameter %.255q", key)
@@ -56,7 +58,8 @@ func checkIndexParameter(key, value string) error {
 
 // checkFieldParameter checks a type parameter of a field.
 func checkFieldParameter(key, value string) error {
-	if key == "dim" || key == "max_length" || key == "max_capacity" || isOff(value) || ignoredFieldParameters[key] {
+	isApplied := key == "dim" || key == "max_length" || key == "max_capacity" || key == "enable_match"
+	if isApplied || isOff(value) || ignoredFieldParameters[key] {
 		return nil
 	}
 	return newUnsupportedError("the field parameter %.255q", key)

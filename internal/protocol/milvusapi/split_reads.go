@@ -107,7 +107,7 @@ func (s *Server) searchRows(ctx context.Context, plan *searchPlan, maxDepth int)
 // notices a row that no longer has the distance of its hit.
 func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchResult) (column.Batch, error) {
 	rows, keyField := plan.output.newBatch(plan.collection), schema.FindPrimaryKey(getSchema(plan.collection))
-	hitRows, dimension := listRowIndexes(hits.Rows.Len()), int(plan.search.Field.GetDimension())
+	hitRows := listRowIndexes(hits.Rows.Len())
 	partRowCount, endRow := plan.search.Limit, 0
 	for query, hitCount := range hits.HitCounts {
 		endRow += int(hitCount)
@@ -115,7 +115,7 @@ func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchR
 			firstRow := rows.Len()
 			keys := hits.Rows.Keys().Select(hitRows[firstRow:min(firstRow+partRowCount, endRow)])
 			search := plan.search
-			search.Vectors = search.Vectors[query*dimension:][:dimension]
+			search.selectQuery(query)
 			search.Filter = filter.And(filter.MatchValues(keyField, &keys), search.Filter)
 			search.Offset, search.Limit, search.Exact = 0, keys.Len(), true
 			part, err := s.backend.Search(ctx, plan.collection, &search)

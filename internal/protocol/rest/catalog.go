@@ -55,7 +55,7 @@ func (c *call) describeCollection(ctx context.Context, parameters *collectionPar
 		"description":        response.Schema.Description,
 		"autoId":             hasAutoID,
 		"fields":             fields,
-		"functions":          []object{},
+		"functions":          describeFunctions(response.Schema.Functions),
 		"indexes":            indexes,
 		"aliases":            append([]string{}, response.Aliases...),
 		"load":               state.State.String(),
@@ -79,6 +79,9 @@ func describeField(field *schemapb.FieldSchema) object {
 		"clusteringKey": false,
 		"autoId":        field.AutoID,
 		"nullable":      field.Nullable,
+	}
+	if field.IsFunctionOutput {
+		description["isFunctionOutput"] = true
 	}
 	if field.DataType == schemapb.DataType_Array {
 		description["elementType"] = field.ElementType.String()

@@ -80,7 +80,7 @@ func TestEmptyMembersAndTheDefaultsOfTheNodeSDKAreAccepted(t *testing.T) {
 		{`"schema"`, `"a":null,"b":"","c":{ }`, `"code":0`},
 		{`"fields"`, `"functions":[]`, `"code":0`},
 		{`"isPrimary"`, `"isFunctionOutput":false`, `"code":0`},
-		{`"fields"`, `"functions":[{}]`, `the parameter \"functions\"`},
+		{`"fields"`, `"functions":[{}]`, `function type \"\"`},
 		{`"isPrimary"`, `"isFunctionOutput":true`, `the parameter \"isFunctionOutput\"`},
 		{`"schema"`, `"a":0`, `the parameter \"a\"`},
 	} {

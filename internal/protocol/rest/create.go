@@ -25,8 +25,9 @@ type fieldDefinition struct {
 }
 
 type schemaDefinition struct {
-	Fields []fieldDefinition
-	AutoID bool
+	Fields    []fieldDefinition
+	Functions []functionDefinition
+	AutoID    bool
 	// EnabledDynamicField is the spelling in the Milvus manual's examples.
 	EnableDynamicField, EnabledDynamicField *bool
 }
@@ -143,6 +144,13 @@ func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionReq
 			return nil, fmt.Errorf("field %.255q: %w", definition.FieldName, err)
 		}
 		schema.Fields = append(schema.Fields, field)
+	}
+	for _, definition := range p.Schema.Functions {
+		function, err := definition.convertToSchema()
+		if err != nil {
+			return nil, err
+		}
+		schema.Functions = append(schema.Functions, function)
 	}
 	request = &milvuspb.CreateCollectionRequest{CollectionName: p.CollectionName, Properties: p.Properties.listPairs()}
 	for _, pair := range p.Params.listPairs() {

@@ -34,11 +34,12 @@ type rowDecoder struct {
 
 // columnBuilder collects the values of one field that are not null.
 type columnBuilder struct {
-	field      *schemapb.FieldSchema
-	dimension  int
-	vectors    []float32
-	scalars    *schemapb.ScalarField
-	validFlags []bool
+	field         *schemapb.FieldSchema
+	dimension     int
+	vectors       []float32
+	sparseVectors [][]byte
+	scalars       *schemapb.ScalarField
+	validFlags    []bool
 }
 
 // decodeRows decodes an array of row objects, or a single one.
@@ -170,6 +171,11 @@ func (d *rowDecoder) readField(builder *columnBuilder) (err error) {
 	if builder.validFlags = append(builder.validFlags, !isNull); isNull {
 		return nil
 	}
+	if builder.field.GetDataType() == schemapb.DataType_SparseFloatVector {
+		vector, err := d.readSparseVector()
+		builder.sparseVectors, d.unreservedBytes = append(builder.sparseVectors, vector), d.unreservedBytes+len(vector)
+		return err
+	}
 	arrays := builder.scalars.GetArrayData()
 	if arrays == nil {
 		return d.readScalar(builder.scalars)
@@ -202,6 +208,13 @@ func (d *rowDecoder) buildColumns() []*schemapb.FieldData {
 					builder.dimension,
 				),
 				Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: builder.vectors}},
+			}}
+		}
+		if builder.sparseVectors != nil {
+			data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
+				Data: &schemapb.VectorField_SparseFloatVector{
+					SparseFloatVector: &schemapb.SparseFloatArray{Contents: builder.sparseVectors},
+				},
 			}}
 		}
 		columns = append(columns, data)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/segue-db/segue/internal/model/jsonvalue"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // flushBytes is the size at which a response is sent in parts, so that its text is never whole in memory.
@@ -155,7 +156,9 @@ func (e *encoder) writeFields(columns []*schemapb.FieldData, row int, skippedNam
 			continue
 		}
 		e.writeKey(data.FieldName)
-		if vectors := data.GetVectors(); vectors != nil {
+		if sparse := data.GetVectors().GetSparseFloatVector(); sparse != nil {
+			e.text = schema.AppendSparseJSON(e.text, sparse.Contents[row])
+		} else if vectors := data.GetVectors(); vectors != nil {
 			e.writeVector(vectors.GetFloatVector().Data[row*int(vectors.Dim):][:vectors.Dim])
 		} else if len(data.ValidData) > 0 && !data.ValidData[row] {
 			e.writeRaw("null")

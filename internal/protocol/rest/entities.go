@@ -216,6 +216,11 @@ func returnHits(response *milvuspb.SearchResults, err error) (memberWriter, erro
 
 // encodeQueryVectors converts an array of vectors to a placeholder group.
 func encodeQueryVectors(text []byte, reservation *milvusapi.Reservation) ([]byte, error) {
+	if placeholder, err := readSparseQueries(text, reservation); err != nil {
+		return nil, err
+	} else if placeholder != nil {
+		return proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{placeholder}})
+	}
 	// The components exist three times: here, in the group, and decoded from it.
 	maxComponentCount := bytes.Count(text, []byte(",")) + 1
 	if err := reservation.Grow(3 * 4 * maxComponentCount); err != nil {

@@ -215,8 +215,10 @@ func (e *executor) execute(ctx context.Context) (err error) {
 
 	switch {
 	case e.request.GetCount():
-		e.executeCount(hasKeys)
-		return cmp.Or(e.checkpoint.Err(), e.residency.checkSelection())
+		if e.executeCount(hasKeys); e.request.GetTermStatistics() != nil {
+			err = e.computeTermStatistics()
+		}
+		return cmp.Or(err, e.checkpoint.Err(), e.residency.checkSelection())
 	case e.request.GetSearch() != nil:
 		err = e.executeSearch(hasKeys)
 	case hasKeys:

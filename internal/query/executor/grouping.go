@@ -143,6 +143,9 @@ func (e *executor) fillGroups(
 
 // splitQueries returns a search for each query vector of search.
 func (e *executor) splitQueries(search *seguepb.Search) ([]*seguepb.Search, error) {
+	if len(search.GetSparseQueries()) > 1 {
+		return splitSparseQueries(search), nil
+	}
 	vectorBytes := 4 * int(schema.FindField(e.schema, search.GetFieldId()).GetDimension())
 	if len(search.GetVectors()) <= vectorBytes || vectorBytes == 0 {
 		return []*seguepb.Search{search}, nil

@@ -64,6 +64,9 @@ func (e *executor) validateSearch() (int, error) {
 // executeSearch sets hits to one top-k over all sources for each query vector. If hasKeys is set,
 // hits holds the rows to search when it is called.
 func (e *executor) executeSearch(hasKeys bool) error {
+	if len(e.request.GetSearch().GetSparseQueries()) > 0 {
+		return e.executeSparseSearch(hasKeys)
+	}
 	dimension, err := e.validateSearch()
 	if err != nil {
 		return err

@@ -128,7 +128,7 @@ func newUseList(collection *seguepb.Schema) *useList {
 	l.keyTarget = filter.GetFieldTarget(collection, schema.FindPrimaryKey(collection).GetId())
 	l.needs.Store(&needs{})
 	for _, field := range collection.GetFields() {
-		if schema.IsVector(field) {
+		if schema.IsSearchable(field) {
 			continue
 		}
 		target := filter.GetFieldTarget(collection, field.GetId())

@@ -345,6 +345,9 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 		return result, err
 	}
 	l.copySearchedRanges(ctx, result.openSegment)
+	if err := l.indexTerms(ctx, result.openSegment); err != nil {
+		return result, err
+	}
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
 	}

@@ -46,7 +46,7 @@ func EstimateBatchBytes(batch wal.Batch) (byteCount int64) {
 	return byteCount
 }
 
-// countTailBytes accepts a nil view. pagedBytes is the size of the vectors and of their indexes.
+// countTailBytes accepts a nil view. pagedBytes is the size of the vectors and of the indexes.
 func (v *View) countTailBytes() (contiguousBytes, pagedBytes int) {
 	if v == nil {
 		return 0, 0
@@ -58,6 +58,7 @@ func (v *View) countTailBytes() (contiguousBytes, pagedBytes int) {
 		contiguousBytes += len(values.Data)
 		// A vector column has a width, but its values are elsewhere.
 		pagedBytes += max(values.Width*part.GetKeys().Len()-len(values.Data), 0)
+		pagedBytes += part.Terms[index].CountGrownBytes()
 		// A list has room for many rows, so the lists of short vectors can take several times the memory of their rows.
 		if buffer := part.Vectors[index].Buffer; buffer != nil {
 			pagedBytes += buffer.CountListBytes()

@@ -101,6 +101,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.upgrader = &upgrader{keeper: c.keeper, scheduler: t.scheduler, listRegistrations: c.registry.ListNodes}
 	t.editor = newCatalogEditor(mirror, t.scheduler, c.runLogBarrier)
+	t.editor.keeper = c.keeper
 	mirror.SetLossMarkListener(t.editor.tryConfirmLossMarks)
 	t.ctx, t.end = context.WithCancelCause(ctx)
 	c.logger.Info("leading", "epoch", mirror.Epoch())

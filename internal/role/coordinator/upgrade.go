@@ -33,7 +33,8 @@ func (s *scheduler) findTargetGenerationLocked() format.Generation {
 	if target > gate.GetMinReaderGeneration(current) {
 		return target
 	}
-	if _, known := format.Generations[target+1]; known {
+	// A finalization that is repeated after its commit must succeed.
+	if _, known := format.Generations[target+1]; known && current.GetState() != gate.Committed {
 		return target + 1
 	}
 	return 0

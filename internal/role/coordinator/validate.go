@@ -127,6 +127,15 @@ func validateSchema(collectionSchema *seguepb.Schema) error {
 		if schema.IsVector(field) && (field.GetDimension() == 0 || field.GetNullable()) {
 			return newInvalidError("vector field %q needs a positive dimension and must not be nullable", name)
 		}
+		if function := field.GetBm25Function(); function != nil {
+			input := schema.FindField(collectionSchema, function.GetInputFieldId())
+			if !schema.IsSparse(field) || input.GetType() != schema.TypeString || input.GetAnalyzer() == nil {
+				return newInvalidError(
+					"BM25 field %q must be a sparse vector whose input is a string with an analyzer",
+					name,
+				)
+			}
+		}
 		if !field.GetPrimaryKey() {
 			continue
 		}

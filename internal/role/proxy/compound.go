@@ -37,6 +37,11 @@ func (r *reader) SearchCompound(
 			node.address, feature.CompoundSearch)
 	}
 	plan := planCompound(collection, request)
+	for _, message := range plan.compound.messages {
+		if err := r.weighTerms(ctx, collection, message.GetSearch(), request.Strong); err != nil {
+			return result, err
+		}
+	}
 	err = r.executeRead(ctx, collection, &plan, &r.metrics.search, func(answers []*call) {
 		result = mergeAnswers(&plan, answers)
 		plan.compound.recordSearchTimes(sumNodeTimes(answers))

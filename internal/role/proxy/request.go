@@ -47,6 +47,7 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 			GetId(),
 		Strong:           r.options.Strong,
 		Count:            r.isCount,
+		TermStatistics:   r.termStatistics,
 		Search:           r.search,
 		OutputFieldIds:   r.options.OutputFieldIDs,
 		Limit:            uint32(r.options.Offset + r.options.Limit),

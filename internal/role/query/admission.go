@@ -17,6 +17,8 @@ const (
 	// maxLightRowCount bounds the limit or the keys of a light read, and maxLightVectorBytes its query vectors.
 	maxLightRowCount    = 256
 	maxLightVectorBytes = 32 << 10
+	// maxLightTermCount bounds the terms of its sparse queries or of its statistics.
+	maxLightTermCount = 32
 )
 
 // admitRead submits r to the scheduler, starts its wait for the log, or queues its refusal.
@@ -77,19 +79,28 @@ func (r *read) classifyRequest() scheduler.Class {
 	return scheduler.Light
 }
 
-// isLight reports whether the request is a small approximate search, a small key lookup or an unfiltered count.
+// isLight reports whether the request is a small approximate or sparse search, a small key lookup or an unfiltered count.
 func (r *read) isLight() bool {
 	request := r.request
 	if search := request.GetSearch(); search != nil {
-		vectorBytes, isExact := len(search.GetVectors()), search.GetExact()
-		for _, sub := range request.GetSubSearches() {
-			vectorBytes, isExact = vectorBytes+len(sub.GetSearch().GetVectors()), isExact || sub.GetSearch().GetExact()
+		vectorBytes, termCount, isExact := 0, 0, false
+		addSearch := func(added *seguepb.Search) {
+			vectorBytes += len(added.GetVectors())
+			isExact = isExact || added.GetExact() && len(added.GetSparseQueries()) == 0
+			for _, query := range added.GetSparseQueries() {
+				termCount += len(query.GetTerms())
+			}
 		}
-		isSmall := vectorBytes <= maxLightVectorBytes && request.GetLimit() <= maxLightRowCount
+		addSearch(search)
+		for _, sub := range request.GetSubSearches() {
+			addSearch(sub.GetSearch())
+		}
+		isSmall := vectorBytes <= maxLightVectorBytes && termCount <= maxLightTermCount &&
+			request.GetLimit() <= maxLightRowCount
 		return isSmall && !isExact && search.GetEffort() != uint32(ivf.ReferenceEffort)
 	}
 	if request.GetFilter() == nil || len(r.replicas) == 0 {
-		return request.GetCount()
+		return request.GetCount() && len(request.GetTermStatistics().GetTerms()) <= maxLightTermCount
 	}
 	keys, _, hasKeys := filter.SplitKeys(r.replicas[0].schema, request.GetFilter())
 	return hasKeys && keys.Len() <= maxLightRowCount

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/text"
 )
 
 const (
@@ -25,6 +26,8 @@ func (t *Table) EstimateBuildBytes(target IndexTarget) int {
 	const numberRowBytes, sortedRowBytes, elementBytes, sampleRowCount = 25, 56, 128, 256
 	values, source := &t.Columns[target.source.columnIndex], target.source
 	switch {
+	case source.key.isElements && source.analyzer != nil:
+		return text.EstimateBuildBytes(values)
 	case source.key.isElements:
 		stride, elementCount := values.Len()/sampleRowCount+1, 0
 		for row := 0; row < values.Len(); row += stride {
@@ -47,9 +50,12 @@ func (t *Table) BuildIndex(target IndexTarget, checkpoint *preempt.Checkpoint) {
 	index := &scalarIndex{source: target.source, values: t.Columns[target.source.columnIndex]}
 	index.rowCount = index.values.Len()
 	builder := indexBuilder{index, checkpoint}
-	if index.source.key.isElements {
+	switch {
+	case index.source.key.isElements && index.source.analyzer != nil:
+		builder.indexTerms()
+	case index.source.key.isElements:
 		builder.indexElements()
-	} else {
+	default:
 		builder.indexValues()
 	}
 	if t.Verifier != nil {

@@ -123,7 +123,7 @@ func (c *compiler) compileReference(fieldID uint32, path []*seguepb.PathStep) *r
 	}
 	return &reference{
 		key: referenceKey{fieldID: fieldID, path: viewString(pathKey)}, columnIndex: GetColumnIndex(c.schema, fieldID),
-		dataType: field.GetType(), path: path, form: getElementForm(field),
+		dataType: field.GetType(), path: path, form: getElementForm(field), analyzer: field.GetAnalyzer(),
 	}
 }
 
@@ -190,6 +190,8 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 		return makeMembership(c.compileOperand(expression, 0, 1, depth), decodeValues(expression.GetValues()), negated)
 	case operatorLike:
 		return makePatternMatch(c.compileOperand(expression, 0, 1, depth), c.decodeLiteral(expression).text, negated)
+	case operatorTextMatch:
+		return c.compileTextMatch(expression, negated, depth)
 	case operatorIsNull:
 		return &nullTest{c.compileOperand(expression, 0, 1, depth), negated}
 	case operatorContainsAny, operatorContainsAll:

@@ -109,6 +109,8 @@ func findIndexedReference(leaf predicate) *reference {
 		}
 	case *containment:
 		return typed.elements
+	case *textMatch:
+		return typed.elements
 	case *patternMatch:
 		if !typed.negated && getPatternPrefix(typed.pattern) != "" {
 			subject = typed.subject

@@ -454,6 +454,8 @@ func (p *parser) parseCall() operand {
 	case "json_contains", "array_contains", "json_contains_any", "array_contains_any":
 	case "json_contains_all", "array_contains_all":
 		operator = operatorContainsAll
+	case "text_match":
+		return p.parseTextMatch()
 	case "array_length":
 		operator = operatorArrayLength
 	default:

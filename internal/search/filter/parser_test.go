@@ -165,7 +165,7 @@ func TestErrorsNameTheOffsetAndTheCause(t *testing.T) {
 		`age = 1`:                      `use "=="`,
 		`age & 1 == 0`:                 `bitwise operator "&" is not supported`,
 		`age << 1 == 0`:                `bitwise operator "<<" is not supported`,
-		`text_match(name, "a")`:        `function "text_match" is not supported`,
+		`text_match(name, "a")`:        `needs a VarChar field with enable_match`,
 		`name == "a`:                   `offset 8: the string has no closing quote`,
 		`name == "a\q"`:                `offset 10: invalid escape sequence`,
 		`age > 18446744073709551616`:   `not a valid 64-bit integer`,

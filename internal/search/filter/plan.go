@@ -161,6 +161,10 @@ func (s *Selection) appendLeafSpans(leaf predicate, planned *condition) (found, 
 		start := len(s.spans)
 		s.appendContainmentSpans(index, typed)
 		isExact, planned.mayOverlap = len(typed.set.scalars) == 1, planned.mayOverlap || len(s.spans)-start > 1
+	case *textMatch:
+		s.appendTermSpans(index, typed)
+		isExact, planned.mayOverlap = typed.minCount == 1, planned.mayOverlap ||
+			len(typed.terms.scalars) > typed.minCount
 	case *patternMatch:
 		prefix := makeString(getPatternPrefix(typed.pattern))
 		s.spans = append(s.spans, reader.findPrefixSpan(prefix))

@@ -37,6 +37,8 @@ type reference struct {
 	path        []*seguepb.PathStep
 	// form is that of the elements of an array field.
 	form numberForm
+	// analyzer is set for a text field. Its elements are its terms.
+	analyzer *seguepb.Analyzer
 }
 
 type referenceKey struct {

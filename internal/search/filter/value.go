@@ -22,6 +22,7 @@ const (
 	operatorOr          = seguepb.FilterOperator_FILTER_OPERATOR_OR
 	operatorNot         = seguepb.FilterOperator_FILTER_OPERATOR_NOT
 	operatorIn          = seguepb.FilterOperator_FILTER_OPERATOR_IN
+	operatorTextMatch   = seguepb.FilterOperator_FILTER_OPERATOR_TEXT_MATCH
 	operatorLike        = seguepb.FilterOperator_FILTER_OPERATOR_LIKE
 	operatorIsNull      = seguepb.FilterOperator_FILTER_OPERATOR_IS_NULL
 	operatorContainsAny = seguepb.FilterOperator_FILTER_OPERATOR_CONTAINS_ANY

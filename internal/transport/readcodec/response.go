@@ -42,10 +42,13 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
-	if len(r.IterationViews) == 0 {
+	if len(r.IterationViews) == 0 && r.TermStatistics == nil {
 		return buffer, nil
 	}
-	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadResponse{IterationViews: r.IterationViews})
+	return proto.MarshalOptions{}.MarshalAppend(
+		buffer,
+		&seguepb.ReadResponse{IterationViews: r.IterationViews, TermStatistics: r.TermStatistics},
+	)
 }
 
 func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {

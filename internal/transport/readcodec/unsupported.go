@@ -22,14 +22,24 @@ func CheckSupport(request *seguepb.ReadRequest) error {
 		}
 	}
 	for _, sub := range request.GetSubSearches() {
-		if err := errors.Join(checkFields(sub), checkFields(sub.GetSearch()), checkExpression(sub.GetFilter()),
+		if err := errors.Join(checkFields(sub), checkSearch(sub.GetSearch()), checkExpression(sub.GetFilter()),
 			checkFields(sub.GetGrouping()), checkFields(sub.GetGrouping().GetValues())); err != nil {
 			return err
 		}
 	}
 	return errors.Join(
-		checkFields(request), checkFields(request.GetSearch()), checkExpression(request.GetFilter()),
+		checkFields(request.GetTermStatistics()),
+		checkFields(request), checkSearch(request.GetSearch()), checkExpression(request.GetFilter()),
 		checkFields(request.GetIteration()), checkExpression(request.GetIteration().GetFilter()))
+}
+
+func checkSearch(search *seguepb.Search) error {
+	for _, query := range search.GetSparseQueries() {
+		if err := checkFields(query); err != nil {
+			return err
+		}
+	}
+	return errors.Join(checkFields(search), checkFields(search.GetBm25()))
 }
 
 func checkExpression(expression *seguepb.Expression) error {

@@ -1,12 +1,14 @@
 """Checks langchain-milvus."""
 
+from pathlib import Path
+
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, start_cluster
 
 pytest.importorskip("langchain_milvus", reason="it is installed only beside pymilvus 3")
 
 from langchain_core.embeddings import DeterministicFakeEmbedding
-from langchain_milvus import Milvus
+from langchain_milvus import BM25BuiltInFunction, Milvus
 
 
 @pytest.mark.parametrize("enable_dynamic_field", [False, True])
@@ -34,3 +36,28 @@ def test_vector_store(
     store.delete(["key7"])
     assert store.as_retriever().invoke("product 7")[0].page_content != "product 7"
     assert store.get_pks("price in [6, 7]") == ["key6"]
+
+
+def test_hybrid_mode(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, 3) as cluster:
+        texts = [f"product number{number}" for number in range(50)]
+        store = Milvus.from_texts(
+            texts,
+            DeterministicFakeEmbedding(size=32),
+            metadatas=[{"price": number} for number in range(50)],
+            builtin_function=BM25BuiltInFunction(),
+            vector_field=["dense", "sparse"],
+            connection_args={"uri": cluster.get_uri()},
+            consistency_level="Strong",
+        )
+        # The first query has the embedding of its text, and the second only a term of it.
+        for query, weights in (("product number7", [1, 0]), ("NUMBER7", [0, 1])):
+            documents = store.similarity_search(
+                query, k=3, ranker_type="weighted", ranker_params={"weights": weights}
+            )
+            assert documents[0].page_content == "product number7"
+        cheap = store.similarity_search(
+            "number1", k=10, expr="price < 3", ranker_type="rrf"
+        )
+        assert [document.metadata["price"] for document in cheap][:1] == [1]
+        assert len(cheap) == 3

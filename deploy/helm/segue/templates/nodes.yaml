@@ -1,6 +1,6 @@
 {{- $generation := toString .Values.generation }}
-{{- if not (has $generation (list "1" "2")) }}
-{{- fail (printf "generation is %s, expected 1 or 2" $generation) }}
+{{- if not (has $generation (list "1" "2" "3")) }}
+{{- fail (printf "generation is %s, expected 1, 2 or 3" $generation) }}
 {{- end }}
 {{- $generationRole := eq $generation "1" | ternary "index" "stream" }}
 {{- range $role := list "coordinator" "proxy" "query" "data" $generationRole }}
@@ -80,6 +80,7 @@ spec:
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: SEGUE_ID, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: SEGUE_MAX_GENERATION, value: {{ quote $generation }}}
             - {name: SEGUE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             {{- range $name, $value := $variables }}
             - {name: {{ quote $name }}, value: {{ include "segue.formatValue" $value }}}

@@ -135,6 +135,8 @@ func buildSchemaElements(field *seguepb.Field, optional bool) []parquetformat.Sc
 	case seguepb.DataType_DATA_TYPE_JSON, seguepb.DataType_DATA_TYPE_ARRAY:
 		element.Type, element.ConvertedType = thrift.New(parquetformat.ByteArray), thrift.New(deprecated.Json)
 		element.LogicalType.Value = &parquetformat.JsonType{}
+	case seguepb.DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR:
+		element.Type = thrift.New(parquetformat.ByteArray)
 	case seguepb.DataType_DATA_TYPE_FLOAT_VECTOR:
 		element.NumChildren, element.ConvertedType = thrift.New[int32](1), thrift.New(deprecated.List)
 		element.LogicalType.Value = &parquetformat.ListType{}

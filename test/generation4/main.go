@@ -1,4 +1,4 @@
-// Command generation3 is a server of a generation that exists only in tests. It shows the whole cost of
+// Command generation4 is a server of a generation that exists only in tests. It shows the whole cost of
 // a generation: its codecs, a row of format.Generations and a main package.
 package main
 
@@ -19,15 +19,15 @@ import (
 
 func main() {
 	// The index and tombstone formats stay at version 2, and no codec of version 1 is linked.
-	format.Generations[3] = format.Versions{
+	format.Generations[4] = format.Versions{
 		format.KindSegment:   3,
 		format.KindRecord:    3,
 		format.KindIndex:     2,
 		format.KindTombstone: 2,
 	}
 	server.Main(server.Binary{
-		Name:       "generation3",
-		Generation: 3,
+		Name:       "generation4",
+		Generation: 4,
 		Codecs: codec.Set{
 			Segments:   format.Codecs[segment.Codec]{segmentv2.Codec{}, segmentCodec{}},
 			Records:    format.Codecs[record.Codec]{recordv2.Codec{}, recordCodec{}},

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/text"
+)
+
+// termColumn is the column whose inverted index serves the searches of a sparse vector field.
+type termColumn struct {
+	columnIndex int
+	// analyzer is nil if the column holds sparse vectors.
+	analyzer *seguepb.Analyzer
+}
+
+// GetTermColumnIndex returns the index in RowSet.Terms for a sparse vector field.
+func GetTermColumnIndex(collection *seguepb.Schema, field *seguepb.Field) int {
+	if function := field.GetBm25Function(); function != nil {
+		return filter.GetColumnIndex(collection, function.GetInputFieldId())
+	}
+	return filter.GetColumnIndex(collection, field.GetId())
+}
+
+// listTermColumns repeats a column that is the input of several functions.
+func listTermColumns(collection *seguepb.Schema) (columns []termColumn) {
+	for _, field := range collection.GetFields() {
+		if schema.IsSparse(field) {
+			input := schema.FindField(collection, field.GetBm25Function().GetInputFieldId())
+			columns = append(columns, termColumn{GetTermColumnIndex(collection, field), input.GetAnalyzer()})
+		}
+	}
+	return columns
+}
+
+// indexTerms sets the Terms of a segment.
+func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
+	target.Terms = make([]*text.Index, len(target.Table.Columns))
+	checkpoint := preempt.NewCheckpoint(ctx)
+	for _, source := range listTermColumns(l.config.Schema) {
+		values := &target.Table.Columns[source.columnIndex]
+		if target.Terms[source.columnIndex] != nil {
+			continue
+		}
+		err := memory.RunAllocation(ctx, memory.Essential, text.EstimateBuildBytes(values), func() error {
+			target.Terms[source.columnIndex] = text.BuildIndex(source.analyzer, values, &checkpoint)
+			target.VerifyColumn(source.columnIndex, &checkpoint)
+			return checkpoint.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CountLiveTerms returns the number of terms in the live texts of a column of Terms.
+func (p *Part) CountLiveTerms(columnIndex int, checkpoint *preempt.Checkpoint) uint64 {
+	lengthSums := p.Terms[columnIndex].GetLengthSums()
+	termCount := lengthSums[p.RowCount]
+	for word := 0; p.deletes.count > 0 && 64*word < p.RowCount; word++ {
+		mask := p.deletes.bitmap[word].Load()
+		if checkpoint.ShouldStop(time.Duration(1 + 3*bits.OnesCount64(mask))) {
+			break
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			if row := 64*word + bits.TrailingZeros64(mask); row < p.RowCount && p.IsDeleted(uint32(row)) {
+				termCount -= lengthSums[row+1] - lengthSums[row]
+			}
+		}
+	}
+	return termCount
+}
+
+// CountLiveRowsWithTerm returns the document frequency of term in a column of Terms.
+func (p *Part) CountLiveRowsWithTerm(columnIndex int, term []byte, checkpoint *preempt.Checkpoint) uint64 {
+	const chunkPostings = 4096
+	postings := p.Terms[columnIndex].FindPostings(term, p.RowCount)
+	rowCount := uint64(len(postings))
+	for chunk := range slices.Chunk(postings, chunkPostings) {
+		if p.deletes.count == 0 || checkpoint.ShouldStop(time.Duration(len(chunk))) {
+			break
+		}
+		rowCount -= p.deletes.countDeleted(chunk)
+	}
+	return rowCount
+}
+
+// countDeleted is the sum of isDeleted over postings. It needs no branch for a row unless the copy is outdated.
+func (d *deleteSet) countDeleted(postings []text.Posting) (rowCount uint64) {
+	bitmap := d.bitmap
+	for _, posting := range postings {
+		rowCount += bitmap[posting.Row/64].Load() >> (posting.Row % 64) & 1
+	}
+	if rowCount == 0 || d.newestCount.Load() == d.count {
+		return rowCount
+	}
+	rowCount = 0
+	for _, posting := range postings {
+		if d.isDeleted(posting.Row) {
+			rowCount++
+		}
+	}
+	return rowCount
+}
