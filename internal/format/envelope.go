@@ -81,6 +81,11 @@ func ParseHeader(data []byte) (Header, error) {
 
 // Open verifies that object is intact and has the given kind and version, and returns its payload.
 func Open(kind Kind, version Version, object []byte) ([]byte, error) {
+	return OpenInRange(kind, Range{version, version}, object)
+}
+
+// OpenInRange is Open for versions that have the same payload layout.
+func OpenInRange(kind Kind, versions Range, object []byte) ([]byte, error) {
 	header, err := ParseHeader(object)
 	if err != nil {
 		return nil, err
@@ -88,7 +93,7 @@ func Open(kind Kind, version Version, object []byte) ([]byte, error) {
 	if header.Kind != kind {
 		return nil, NewCorruptError(kind, "the envelope states %s", header.Kind)
 	}
-	if err := (Range{version, version}).Check(kind, header.Version); err != nil {
+	if err := versions.Check(kind, header.Version); err != nil {
 		return nil, err
 	}
 	payload := object[HeaderSize:]

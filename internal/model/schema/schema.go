@@ -69,6 +69,15 @@ func GetMinGeneration(field *seguepb.Field) uint32 {
 	return 1
 }
 
+// GetCollectionGeneration returns the first generation whose servers know every property of collection.
+func GetCollectionGeneration(collection *seguepb.CollectionRecord) uint32 {
+	generation := uint32(1)
+	for _, field := range collection.GetSchema().GetFields() {
+		generation = max(generation, GetMinGeneration(field))
+	}
+	return generation
+}
+
 // NewColumn returns an empty column with the layout of field.
 func NewColumn(field *seguepb.Field) column.Column {
 	width := GetTypeProperties(field.GetType()).Width

@@ -131,7 +131,10 @@ func TestConcurrentCallersGetDistinctEpochsAndIDs(t *testing.T) {
 }
 
 func TestFutureRecordVersionIsNotCorruption(t *testing.T) {
-	_, err := DecodeRecord(format.KindManifest, format.Seal(format.KindManifest, RecordVersion+1, format.NewObject(0)))
+	_, err := DecodeRecord(
+		format.KindManifest,
+		format.Seal(format.KindManifest, recordVersions.Max+1, format.NewObject(0)),
+	)
 	require.ErrorIs(t, err, format.ErrUnsupportedVersion)
 	require.NotErrorIs(t, err, format.ErrCorrupt)
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
-// RecordVersion is the format version of every catalog record.
-const RecordVersion = 1
-
 var (
 	// ErrUnchanged, returned by a mutation function, ends an update successfully without a write.
 	ErrUnchanged = errors.New("record unchanged")
@@ -62,7 +59,7 @@ func DecodeRecord(kind format.Kind, data []byte) (Record, error) {
 	if record == nil {
 		return nil, format.NewCorruptError(kind, "not a catalog record")
 	}
-	payload, err := format.Open(kind, RecordVersion, data)
+	payload, err := format.OpenInRange(kind, recordVersions, data)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +75,7 @@ func EncodeRecord(kind format.Kind, record Record) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return format.Seal(kind, RecordVersion, data), nil
+	return format.Seal(kind, selectRecordVersion(record), data), nil
 }
 
 // storedRecord is a record with the ETag that it was read or written with. An absent object is an
