@@ -27,6 +27,7 @@ require (
 	github.com/summerwind/h2spec v2.2.1+incompatible
 	github.com/tidwall/gjson v1.22.4
 	github.com/versity/versitygw v1.12.0
+	github.com/x448/float16 v0.8.4
 	go.etcd.io/etcd/api/v3 v3.7.4
 	go.etcd.io/etcd/client/v3 v3.7.4
 	go.etcd.io/etcd/server/v3 v3.7.4

@@ -37,6 +37,8 @@ const (
 	DataType_DATA_TYPE_ARRAY               DataType = 10
 	DataType_DATA_TYPE_FLOAT_VECTOR        DataType = 11
 	DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR DataType = 12
+	DataType_DATA_TYPE_FLOAT16_VECTOR      DataType = 13
+	DataType_DATA_TYPE_BFLOAT16_VECTOR     DataType = 14
 )
 
 // Enum value maps for DataType.
@@ -55,6 +57,8 @@ var (
 		10: "DATA_TYPE_ARRAY",
 		11: "DATA_TYPE_FLOAT_VECTOR",
 		12: "DATA_TYPE_SPARSE_FLOAT_VECTOR",
+		13: "DATA_TYPE_FLOAT16_VECTOR",
+		14: "DATA_TYPE_BFLOAT16_VECTOR",
 	}
 	DataType_value = map[string]int32{
 		"DATA_TYPE_UNSPECIFIED":         0,
@@ -70,6 +74,8 @@ var (
 		"DATA_TYPE_ARRAY":               10,
 		"DATA_TYPE_FLOAT_VECTOR":        11,
 		"DATA_TYPE_SPARSE_FLOAT_VECTOR": 12,
+		"DATA_TYPE_FLOAT16_VECTOR":      13,
+		"DATA_TYPE_BFLOAT16_VECTOR":     14,
 	}
 )
 
@@ -847,7 +853,7 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x05nulls\x18\x05 \x01(\fR\x05nulls\"3\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end*\xb5\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end*\xf2\x02\n" +
 	"\bDataType\x12\x19\n" +
 	"\x15DATA_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDATA_TYPE_BOOL\x10\x01\x12\x12\n" +
@@ -862,7 +868,9 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x0fDATA_TYPE_ARRAY\x10\n" +
 	"\x12\x1a\n" +
 	"\x16DATA_TYPE_FLOAT_VECTOR\x10\v\x12!\n" +
-	"\x1dDATA_TYPE_SPARSE_FLOAT_VECTOR\x10\f*m\n" +
+	"\x1dDATA_TYPE_SPARSE_FLOAT_VECTOR\x10\f\x12\x1c\n" +
+	"\x18DATA_TYPE_FLOAT16_VECTOR\x10\r\x12\x1d\n" +
+	"\x19DATA_TYPE_BFLOAT16_VECTOR\x10\x0e*m\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x18\n" +

@@ -25,7 +25,9 @@ class Endpoint(ABC):
     """A picklable address of a server."""
 
     @abstractmethod
-    def connect_searcher(self, queries: Vectors, parameters: Parameters) -> Callable[[int], Sequence[int]]:
+    def connect_searcher(
+        self, queries: Vectors, parameters: Parameters
+    ) -> Callable[[int], Sequence[int]]:
         """Return a function, for one thread, from a query's index to the keys of its result."""
 
     @abstractmethod
@@ -39,7 +41,9 @@ def find_free_port() -> int:
         return int(listener.getsockname()[1])
 
 
-def wait_until(is_done: Callable[[], bool], description: str, timeout_seconds: float = 3600) -> None:
+def wait_until(
+    is_done: Callable[[], bool], description: str, timeout_seconds: float = 3600
+) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not is_done():
         if time.monotonic() > deadline:
@@ -55,11 +59,21 @@ def pin_processes(processes: Iterable[psutil.Process], cores: Sequence[int]) -> 
                     os.sched_setaffinity(thread.id, cores)
 
 
-def run_clients(endpoint: Endpoint, queries: Vectors, parameters: Parameters, client_count: int, period: tuple[float, float]) -> list[float]:
+def run_clients(
+    endpoint: Endpoint,
+    queries: Vectors,
+    parameters: Parameters,
+    client_count: int,
+    period: tuple[float, float],
+) -> list[float]:
     """Return the latencies of the searches that finish within period, in time.time() seconds."""
 
     def run_client(own_queries: Vectors) -> list[float]:
-        search, latencies, query_index = endpoint.connect_searcher(own_queries, parameters), [], 0
+        search, latencies, query_index = (
+            endpoint.connect_searcher(own_queries, parameters),
+            [],
+            0,
+        )
         while (sent := time.time()) < period[1]:
             search(query_index % len(own_queries))
             query_index += 1
@@ -68,7 +82,11 @@ def run_clients(endpoint: Endpoint, queries: Vectors, parameters: Parameters, cl
         return latencies
 
     with ThreadPoolExecutor(client_count) as threads:
-        return [latency for part in threads.map(run_client, np.array_split(queries, client_count)) for latency in part]
+        return [
+            latency
+            for part in threads.map(run_client, np.array_split(queries, client_count))
+            for latency in part
+        ]
 
 
 class Database(Peer):
@@ -100,11 +118,19 @@ class Database(Peer):
         self.empty_bytes, start = self.measure_memory_bytes(), time.perf_counter()
         self.index_rows(rows)
         seconds, self.next_key = time.perf_counter() - start, len(rows)
-        pin_processes(self.list_processes() + self.list_support_processes(), self.cores.client_cores)
+        pin_processes(
+            self.list_processes() + self.list_support_processes(),
+            self.cores.client_cores,
+        )
         return seconds
 
     def measure_memory_bytes(self) -> int:
-        return sum(int(process.memory_full_info().pss) for process in self.list_processes()) - self.empty_bytes
+        return (
+            sum(
+                int(process.memory_full_info().pss) for process in self.list_processes()
+            )
+            - self.empty_bytes
+        )
 
     def read_cpu_seconds(self) -> float:
         total = 0.0
@@ -116,19 +142,42 @@ class Database(Peer):
     def find_neighbors(self, queries: Vectors, parameters: Parameters) -> Keys:
         def search_part(part: Vectors) -> list[list[int]]:
             search = self.endpoint.connect_searcher(part, parameters)
-            return [[*search(index), *[-1] * TOP_K][:TOP_K] for index in range(len(part))]
+            return [
+                [*search(index), *[-1] * TOP_K][:TOP_K] for index in range(len(part))
+            ]
 
         with ThreadPoolExecutor(8) as threads:
-            return np.array([keys for part in threads.map(search_part, np.array_split(queries, 8)) for keys in part])
+            return np.array(
+                [
+                    keys
+                    for part in threads.map(search_part, np.array_split(queries, 8))
+                    for keys in part
+                ]
+            )
 
-    def run_closed_loop(self, queries: Vectors, parameters: Parameters, seconds: float, client_count: int) -> dict[str, float]:
+    def run_closed_loop(
+        self,
+        queries: Vectors,
+        parameters: Parameters,
+        seconds: float,
+        client_count: int,
+    ) -> dict[str, float]:
         process_count = min(len(self.cores.client_cores), client_count)
         start = time.time() + STARTUP_SECONDS + WARMUP_SECONDS
         pin_processes(self.list_processes(), self.cores.server_cores)
         context = multiprocessing.get_context("spawn")
-        with ProcessPoolExecutor(process_count, context, os.sched_setaffinity, (0, self.cores.client_cores)) as pool:
+        with ProcessPoolExecutor(
+            process_count, context, os.sched_setaffinity, (0, self.cores.client_cores)
+        ) as pool:
             clients = [
-                pool.submit(run_clients, self.endpoint, part, parameters, client_count // process_count, (start, start + seconds))
+                pool.submit(
+                    run_clients,
+                    self.endpoint,
+                    part,
+                    parameters,
+                    client_count // process_count,
+                    (start, start + seconds),
+                )
                 for part in np.array_split(queries, process_count)
             ]
             time.sleep(max(start - time.time(), 0))
@@ -143,23 +192,59 @@ class Database(Peer):
             "p99_ms": 1e3 * float(np.percentile(latencies, 99)),
         }
 
-    def saturate_server(self, queries: Vectors, parameters: Parameters, seconds: float) -> dict[str, float]:
-        return self.run_closed_loop(queries, parameters, seconds, self.clients_per_core * len(self.cores.server_cores))
+    def saturate_server(
+        self, queries: Vectors, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
+        return self.run_closed_loop(
+            queries,
+            parameters,
+            seconds,
+            self.clients_per_core * len(self.cores.server_cores),
+        )
 
-    def measure_searches(self, queries: Vectors, parameters: Parameters, seconds: float) -> dict[str, float]:
+    def measure_searches(
+        self, queries: Vectors, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
         single = self.run_closed_loop(queries, parameters, seconds / 2, 1)
-        return self.saturate_server(queries, parameters, seconds) | {"single_cpu_us": single["cpu_us"], "single_p99_ms": single["p99_ms"]}
+        return self.saturate_server(queries, parameters, seconds) | {
+            "single_cpu_us": single["cpu_us"],
+            "single_p99_ms": single["p99_ms"],
+        }
 
-    def measure_under_writes(self, dataset: Dataset, parameters: Parameters, seconds: float) -> dict[str, float]:
+    def measure_under_writes(
+        self, dataset: Dataset, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
         """Offer WRITE_RATE new rows per second, each the midpoint of two rows, while the server is saturated."""
         random, futures = np.random.default_rng(self.next_key), []
         with ThreadPoolExecutor(1) as searcher, ThreadPoolExecutor(8) as writers:
-            searches, start = searcher.submit(self.saturate_server, dataset.queries, parameters, seconds), time.time()
+            searches, start = (
+                searcher.submit(
+                    self.saturate_server, dataset.queries, parameters, seconds
+                ),
+                time.time(),
+            )
             while not searches.done():
-                rows = dataset.rows[random.integers(len(dataset.rows), size=(2, WRITE_BATCH_ROWS))].mean(axis=0)
-                futures.append(writers.submit(self.endpoint.insert_rows, self.next_key, rows))
+                rows = dataset.rows[
+                    random.integers(len(dataset.rows), size=(2, WRITE_BATCH_ROWS))
+                ].mean(axis=0)
+                futures.append(
+                    writers.submit(self.endpoint.insert_rows, self.next_key, rows)
+                )
                 self.next_key += WRITE_BATCH_ROWS
-                time.sleep(max(start + len(futures) * WRITE_BATCH_ROWS / WRITE_RATE - time.time(), 0))
-            write_rate = WRITE_BATCH_ROWS * sum(future.done() and not future.exception() for future in futures) / (time.time() - start)
+                time.sleep(
+                    max(
+                        start
+                        + len(futures) * WRITE_BATCH_ROWS / WRITE_RATE
+                        - time.time(),
+                        0,
+                    )
+                )
+            write_rate = (
+                WRITE_BATCH_ROWS
+                * sum(future.done() and not future.exception() for future in futures)
+                / (time.time() - start)
+            )
             writers.shutdown(cancel_futures=True)
-        return {f"writing_{name}": value for name, value in searches.result().items()} | {"written_rows_per_second": write_rate}
+        return {
+            f"writing_{name}": value for name, value in searches.result().items()
+        } | {"written_rows_per_second": write_rate}

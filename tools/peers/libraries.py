@@ -21,7 +21,9 @@ class Library(Peer):
     def search_one(self, query: Vectors, parameters: Parameters) -> None:
         """Search with the parameters of the last find_neighbors call."""
 
-    def measure_searches(self, queries: Vectors, parameters: Parameters, seconds: float) -> dict[str, float]:
+    def measure_searches(
+        self, queries: Vectors, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
         start = time.process_time()
         self.find_neighbors(queries, parameters)
         batch_seconds = time.process_time() - start
@@ -44,8 +46,13 @@ class Faiss(Library):
         self.name, self.factory = f"FAISS {faiss.__version__} {factory}", factory
         options = faiss.get_compile_options()
         if not any(level in options for level in ("AVX2", "AVX512", "NEON")):
-            raise RuntimeError(f"the FAISS build has no SIMD kernels: its options are {options!r}")
-        print(f"FAISS compile options: {options}; selected level: {faiss.SIMDConfig.get_level_name()}", flush=True)
+            raise RuntimeError(
+                f"the FAISS build has no SIMD kernels: its options are {options!r}"
+            )
+        print(
+            f"FAISS compile options: {options}; selected level: {faiss.SIMDConfig.get_level_name()}",
+            flush=True,
+        )
 
     def load_rows(self, rows: Vectors) -> float:
         start = time.perf_counter()
@@ -56,7 +63,10 @@ class Faiss(Library):
         return time.perf_counter() - start
 
     def list_parameter_series(self) -> list[list[Parameters]]:
-        return [[{"nprobe": count, "k_factor": factor} for count in PROBE_COUNTS] for factor in (3, 5, 8, 14)]
+        return [
+            [{"nprobe": count, "k_factor": factor} for count in PROBE_COUNTS]
+            for factor in (3, 5, 8, 14)
+        ]
 
     def find_neighbors(self, queries: Vectors, parameters: Parameters) -> Keys:
         faiss.omp_set_num_threads(1)
@@ -83,15 +93,25 @@ class Scann(Library):
         start = time.perf_counter()
         builder = scann.scann_ops_pybind.builder(rows, TOP_K, "squared_l2")
         builder.set_n_training_threads(len(os.sched_getaffinity(0)))
-        builder.tree(num_leaves=2 * int(len(rows) ** 0.5), num_leaves_to_search=32, training_sample_size=250_000, quantize_centroids=True)
+        builder.tree(
+            num_leaves=2 * int(len(rows) ** 0.5),
+            num_leaves_to_search=32,
+            training_sample_size=250_000,
+            quantize_centroids=True,
+        )
         self.searcher = builder.score_ah(2).reorder(100).build()
         return time.perf_counter() - start
 
     def list_parameter_series(self) -> list[list[Parameters]]:
-        return [[{"leaves": count, "reorder": depth} for count in PROBE_COUNTS] for depth in (30, 50, 80, 140)]
+        return [
+            [{"leaves": count, "reorder": depth} for count in PROBE_COUNTS]
+            for depth in (30, 50, 80, 140)
+        ]
 
     def find_neighbors(self, queries: Vectors, parameters: Parameters) -> Keys:
-        keys, _ = self.searcher.search_batched(queries, TOP_K, parameters["reorder"], parameters["leaves"])
+        keys, _ = self.searcher.search_batched(
+            queries, TOP_K, parameters["reorder"], parameters["leaves"]
+        )
         return np.asarray(keys, dtype=np.int64)
 
     def search_one(self, query: Vectors, parameters: Parameters) -> None:

@@ -30,19 +30,27 @@ WIDTHS = sorted({round(10 * 1.1**step) for step in range(40)})
 
 @functools.cache
 def get_channel(port: int) -> Any:
-    channel = grpc.insecure_channel(f"127.0.0.1:{port}", options=[("grpc.enable_http_proxy", 0), ("grpc.max_reconnect_backoff_ms", 500)])
+    channel = grpc.insecure_channel(
+        f"127.0.0.1:{port}",
+        options=[("grpc.enable_http_proxy", 0), ("grpc.max_reconnect_backoff_ms", 500)],
+    )
     grpc.channel_ready_future(channel).result(timeout=180)
     return channel
 
 
 def encode_pairs(**values: object) -> list[dict[str, str]]:
-    return [{"key": key, "value": value if isinstance(value, str) else json.dumps(value)} for key, value in values.items()]
+    return [
+        {"key": key, "value": value if isinstance(value, str) else json.dumps(value)}
+        for key, value in values.items()
+    ]
 
 
 def check_status(response: Any) -> Any:
     status = getattr(response, "status", response)
     if status.code or status.error_code:
-        raise RuntimeError(f"the server answered with code {status.code}: {status.reason}")
+        raise RuntimeError(
+            f"the server answered with code {status.code}: {status.reason}"
+        )
     return response
 
 
@@ -52,9 +60,13 @@ class MilvusEndpoint(Endpoint):
 
     def call_method(self, method: str, **fields: object) -> Any:
         stub = milvus_pb2_grpc.MilvusServiceStub(get_channel(self.port))
-        return check_status(getattr(stub, method)(getattr(milvus_pb2, f"{method}Request")(**fields)))
+        return check_status(
+            getattr(stub, method)(getattr(milvus_pb2, f"{method}Request")(**fields))
+        )
 
-    def connect_searcher(self, queries: Vectors, parameters: Parameters) -> Callable[[int], Sequence[int]]:
+    def connect_searcher(
+        self, queries: Vectors, parameters: Parameters
+    ) -> Callable[[int], Sequence[int]]:
         request = milvus_pb2.SearchRequest(
             collection_name=COLLECTION, nq=1, dsl_type=common_pb2.BoolExprV1,
             consistency_level=common_pb2.Bounded, guarantee_timestamp=BOUNDED_TIMESTAMP,
@@ -62,15 +74,27 @@ class MilvusEndpoint(Endpoint):
         )  # fmt: skip
         requests = []
         for query in queries:
-            placeholder = {"tag": "$0", "type": common_pb2.FloatVector, "values": [query.tobytes()]}
-            request.placeholder_group = common_pb2.PlaceholderGroup(placeholders=[placeholder]).SerializeToString()
+            placeholder = {
+                "tag": "$0",
+                "type": common_pb2.FloatVector,
+                "values": [query.tobytes()],
+            }
+            request.placeholder_group = common_pb2.PlaceholderGroup(
+                placeholders=[placeholder]
+            ).SerializeToString()
             requests.append(request.SerializeToString())
-        search = get_channel(self.port).unary_unary(SEARCH_METHOD, response_deserializer=milvus_pb2.SearchResults.FromString)
-        return lambda index: check_status(search(requests[index])).results.ids.int_id.data
+        search = get_channel(self.port).unary_unary(
+            SEARCH_METHOD, response_deserializer=milvus_pb2.SearchResults.FromString
+        )
+        return lambda index: (
+            check_status(search(requests[index])).results.ids.int_id.data
+        )
 
     def insert_rows(self, first_key: int, rows: Vectors) -> None:
         # A packed float field is the raw values after a tag and a length, as a bytes field is.
-        values = schema_pb2.FloatArray.FromString(schema_pb2.BytesArray(data=[rows.tobytes()]).SerializeToString())
+        values = schema_pb2.FloatArray.FromString(
+            schema_pb2.BytesArray(data=[rows.tobytes()]).SerializeToString()
+        )
         self.call_method("Insert", collection_name=COLLECTION, num_rows=len(rows), fields_data=[
             {"field_name": "id", "type": schema_pb2.Int64, "scalars": {"long_data": {"data": range(first_key, first_key + len(rows))}}},
             {"field_name": "vector", "type": schema_pb2.FloatVector, "vectors": {"dim": rows.shape[1], "float_vector": values}},
@@ -80,9 +104,19 @@ class MilvusEndpoint(Endpoint):
 class MilvusDatabase(Database):
     endpoint: MilvusEndpoint
 
-    def __init__(self, cores: Cores, directory: Path, index_type: str, index_parameters: Parameters) -> None:
+    def __init__(
+        self,
+        cores: Cores,
+        directory: Path,
+        index_type: str,
+        index_parameters: Parameters,
+    ) -> None:
         super().__init__(cores)
-        self.directory, self.index_type, self.index_parameters = directory, index_type, index_parameters
+        self.directory, self.index_type, self.index_parameters = (
+            directory,
+            index_type,
+            index_parameters,
+        )
         self.server: psutil.Popen | None = None
 
     def create_collection(self, dimension: int) -> None:
@@ -91,26 +125,58 @@ class MilvusDatabase(Database):
             {"name": "vector", "data_type": schema_pb2.FloatVector, "type_params": encode_pairs(dim=dimension)},
         ])  # fmt: skip
         self.endpoint.call_method(
-            "CreateCollection", collection_name=COLLECTION, schema=schema.SerializeToString(), shards_num=1, consistency_level=common_pb2.Bounded
+            "CreateCollection",
+            collection_name=COLLECTION,
+            schema=schema.SerializeToString(),
+            shards_num=1,
+            consistency_level=common_pb2.Bounded,
         )
 
     def create_index(self) -> None:
-        parameters = encode_pairs(index_type=self.index_type, metric_type="L2", params=self.index_parameters)
-        self.endpoint.call_method("CreateIndex", collection_name=COLLECTION, field_name="vector", extra_params=parameters)
+        parameters = encode_pairs(
+            index_type=self.index_type, metric_type="L2", params=self.index_parameters
+        )
+        self.endpoint.call_method(
+            "CreateIndex",
+            collection_name=COLLECTION,
+            field_name="vector",
+            extra_params=parameters,
+        )
 
     def insert_all(self, rows: Vectors) -> None:
         with ThreadPoolExecutor(4) as threads:
-            list(threads.map(lambda first: self.endpoint.insert_rows(first, rows[first : first + LOAD_BATCH_ROWS]), range(0, len(rows), LOAD_BATCH_ROWS)))
+            list(
+                threads.map(
+                    lambda first: self.endpoint.insert_rows(
+                        first, rows[first : first + LOAD_BATCH_ROWS]
+                    ),
+                    range(0, len(rows), LOAD_BATCH_ROWS),
+                )
+            )
         self.endpoint.call_method("Flush", collection_names=[COLLECTION])
 
     def load_index(self, row_count: int) -> None:
         def is_indexed() -> bool:
-            index = self.endpoint.call_method("DescribeIndex", collection_name=COLLECTION).index_descriptions[0]
-            return bool(index.indexed_rows >= row_count and index.pending_index_rows == 0)
+            index = self.endpoint.call_method(
+                "DescribeIndex", collection_name=COLLECTION
+            ).index_descriptions[0]
+            return bool(
+                index.indexed_rows >= row_count and index.pending_index_rows == 0
+            )
 
         wait_until(is_indexed, f"indexing in {self.name}")
-        self.endpoint.call_method("LoadCollection", collection_name=COLLECTION, replica_number=1)
-        wait_until(lambda: self.endpoint.call_method("GetLoadingProgress", collection_name=COLLECTION).progress == 100, f"loading in {self.name}")
+        self.endpoint.call_method(
+            "LoadCollection", collection_name=COLLECTION, replica_number=1
+        )
+        wait_until(
+            lambda: (
+                self.endpoint.call_method(
+                    "GetLoadingProgress", collection_name=COLLECTION
+                ).progress
+                == 100
+            ),
+            f"loading in {self.name}",
+        )
 
     def index_rows(self, rows: Vectors) -> None:
         self.insert_all(rows)
@@ -120,7 +186,10 @@ class MilvusDatabase(Database):
     def list_parameter_series(self) -> list[list[Parameters]]:
         if self.index_type == "HNSW":
             return [[{"ef": width} for width in WIDTHS]]
-        return [[{"nprobe": width, "reorder_k": depth} for width in WIDTHS] for depth in (30, 60)]
+        return [
+            [{"nprobe": width, "reorder_k": depth} for width in WIDTHS]
+            for depth in (30, 60)
+        ]
 
     def start_process(self, command: list[str]) -> None:
         self.directory.mkdir()
@@ -128,7 +197,9 @@ class MilvusDatabase(Database):
             self.server = psutil.Popen(command, stdout=log, stderr=log)
 
     def list_processes(self) -> list[psutil.Process]:
-        return [self.server, *self.server.children(recursive=True)] if self.server else []
+        return (
+            [self.server, *self.server.children(recursive=True)] if self.server else []
+        )
 
     def close(self) -> None:
         for process in self.list_processes():
@@ -138,22 +209,66 @@ class MilvusDatabase(Database):
 class Milvus(MilvusDatabase):
     """The embedded standalone server. A segment size of 2 GiB lets one index cover a million rows."""
 
-    def __init__(self, cores: Cores, directory: Path, index_type: str, index_parameters: Parameters) -> None:
+    def __init__(
+        self,
+        cores: Cores,
+        directory: Path,
+        index_type: str,
+        index_parameters: Parameters,
+    ) -> None:
         super().__init__(cores, directory, index_type, index_parameters)
         self.name = f"Milvus 2.3.5 {index_type}"
-        if any(name != "lo" and interface.isup for name, interface in psutil.net_if_stats().items()):
-            raise RuntimeError("Milvus listens on every interface: run in a network namespace that has only loopback")
+        if any(
+            name != "lo" and interface.isup
+            for name, interface in psutil.net_if_stats().items()
+        ):
+            raise RuntimeError(
+                "Milvus listens on every interface: run in a network namespace that has only loopback"
+            )
 
     def start_server(self, dimension: int) -> None:
         self.endpoint = MilvusEndpoint(find_free_port())
-        settings = ["dataCoord.segment.maxSize=2048", "dataCoord.segment.sealProportion=0.9", "log.level=error"]
-        settings += [f"{role}.ip=127.0.0.1" for role in ("rootCoord", "proxy", "queryCoord", "queryNode", "indexNode", "dataCoord", "dataNode")]
-        command = [str(Path(sys.executable).with_name("milvus-server")), "--data", str(self.directory), "--proxy-port", str(self.endpoint.port)]
+        settings = [
+            "dataCoord.segment.maxSize=2048",
+            "dataCoord.segment.sealProportion=0.9",
+            "log.level=error",
+        ]
+        settings += [
+            f"{role}.ip=127.0.0.1"
+            for role in (
+                "rootCoord",
+                "proxy",
+                "queryCoord",
+                "queryNode",
+                "indexNode",
+                "dataCoord",
+                "dataNode",
+            )
+        ]
+        command = [
+            str(Path(sys.executable).with_name("milvus-server")),
+            "--data",
+            str(self.directory),
+            "--proxy-port",
+            str(self.endpoint.port),
+        ]
         # The embedded etcd has fixed default ports, which two servers would share.
         etcd_config = self.directory.with_suffix(".yaml")
-        etcd_config.write_text("".join(f"listen-{kind}-urls: http://127.0.0.1:{find_free_port()}\n" for kind in ("client", "peer")))
+        etcd_config.write_text(
+            "".join(
+                f"listen-{kind}-urls: http://127.0.0.1:{find_free_port()}\n"
+                for kind in ("client", "peer")
+            )
+        )
         os.environ["ETCD_CONFIG_PATH"] = str(etcd_config)
-        self.start_process(command + [argument for setting in settings for argument in ("--extra-config", setting)])
+        self.start_process(
+            command
+            + [
+                argument
+                for setting in settings
+                for argument in ("--extra-config", setting)
+            ]
+        )
         wait_until(self.is_healthy, f"the start of {self.name}", 180)
         self.create_collection(dimension)
 
@@ -174,9 +289,22 @@ class Segue(MilvusDatabase):
         self.command = [str(bin_directory / "segue-dev"), "--dir", str(directory)]
 
     def start_server(self, dimension: int) -> None:
-        counts = [f"--{name}=1" for name in ("coordinators", "proxies", "query-nodes", "data-nodes", "replicas")]
+        counts = [
+            f"--{name}=1"
+            for name in (
+                "coordinators",
+                "proxies",
+                "query-nodes",
+                "data-nodes",
+                "replicas",
+            )
+        ]
         self.endpoint = MilvusEndpoint(SEGUE_PORT)
-        subprocess.run([*self.command, "up", f"--base-port={SEGUE_PORT}", *counts], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [*self.command, "up", f"--base-port={SEGUE_PORT}", *counts],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
         self.create_collection(dimension)
 
     def index_rows(self, rows: Vectors) -> None:
@@ -198,7 +326,13 @@ class Segue(MilvusDatabase):
         return [[{}], [{"probe_count": width} for width in WIDTHS]]
 
     def list_members(self, kind: str) -> list[psutil.Process]:
-        return [psutil.Process(member["pid"]) for member in json.loads((self.directory / "cluster.json").read_text())[kind] if member["pid"]]
+        return [
+            psutil.Process(member["pid"])
+            for member in json.loads((self.directory / "cluster.json").read_text())[
+                kind
+            ]
+            if member["pid"]
+        ]
 
     def list_processes(self) -> list[psutil.Process]:
         return self.list_members("nodes")
@@ -208,4 +342,6 @@ class Segue(MilvusDatabase):
 
     def close(self) -> None:
         if self.directory.exists():
-            subprocess.run([*self.command, "down"], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(
+                [*self.command, "down"], check=True, stdout=subprocess.DEVNULL
+            )

@@ -34,7 +34,9 @@ class Cores:
 
 def read_fvecs(path: Path, row_count: int = -1) -> Vectors:
     dimension = int(np.fromfile(path, dtype=np.int32, count=1)[0])
-    values = np.fromfile(path, dtype=np.float32, count=max(row_count * (dimension + 1), -1))
+    values = np.fromfile(
+        path, dtype=np.float32, count=max(row_count * (dimension + 1), -1)
+    )
     return np.ascontiguousarray(values.reshape(-1, dimension + 1)[:, 1:])
 
 
@@ -60,10 +62,14 @@ class Peer(ABC):
         """Return TOP_K keys per query, padded with -1."""
 
     @abstractmethod
-    def measure_searches(self, queries: Vectors, parameters: Parameters, seconds: float) -> dict[str, float]:
+    def measure_searches(
+        self, queries: Vectors, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
         """Return figures by name. cpu_us, the CPU time per search at saturation, is always present."""
 
-    def measure_under_writes(self, dataset: Dataset, parameters: Parameters, seconds: float) -> dict[str, float]:
+    def measure_under_writes(
+        self, dataset: Dataset, parameters: Parameters, seconds: float
+    ) -> dict[str, float]:
         """Return the figures during inserts. A library has none."""
         return {}
 

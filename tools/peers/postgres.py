@@ -29,12 +29,26 @@ class PostgresEndpoint(Endpoint):
     port: int
 
     def connect_server(self) -> Any:
-        return psycopg.connect(host="127.0.0.1", port=self.port, user="peers", dbname="postgres", autocommit=True)
+        return psycopg.connect(
+            host="127.0.0.1",
+            port=self.port,
+            user="peers",
+            dbname="postgres",
+            autocommit=True,
+        )
 
-    def connect_searcher(self, queries: Vectors, parameters: Parameters) -> Callable[[int], Sequence[int]]:
-        connection, encoded = self.connect_server(), [encode_halfvec(query) for query in queries]
+    def connect_searcher(
+        self, queries: Vectors, parameters: Parameters
+    ) -> Callable[[int], Sequence[int]]:
+        connection, encoded = (
+            self.connect_server(),
+            [encode_halfvec(query) for query in queries],
+        )
         connection.execute(f"SET hnsw.ef_search = {parameters['ef_search']}")
-        connection.pgconn.prepare(b"search", f"SELECT id FROM peers ORDER BY vector <-> $1::halfvec LIMIT {TOP_K}".encode())
+        connection.pgconn.prepare(
+            b"search",
+            f"SELECT id FROM peers ORDER BY vector <-> $1::halfvec LIMIT {TOP_K}".encode(),
+        )
 
         def search_rows(index: int) -> list[int]:
             result = connection.pgconn.exec_prepared(b"search", [encoded[index]], [1])
@@ -45,7 +59,11 @@ class PostgresEndpoint(Endpoint):
         return search_rows
 
     def insert_rows(self, first_key: int, rows: Vectors) -> None:
-        with get_writer(self, threading.get_ident()).cursor().copy("COPY peers FROM STDIN (FORMAT BINARY)") as copy:
+        with (
+            get_writer(self, threading.get_ident())
+            .cursor()
+            .copy("COPY peers FROM STDIN (FORMAT BINARY)") as copy
+        ):
             copy.set_types(["int8", "bytea"])
             for key, row in enumerate(rows, first_key):
                 copy.write_row((key, encode_halfvec(row)))
@@ -69,11 +87,25 @@ class Postgres(Database):
         self.user = "nobody" if os.geteuid() == 0 else None
 
     def run_tool(self, name: str, *arguments: str) -> None:
-        command = [str(self.bin_directory / name), "-D", str(self.directory), *arguments]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, user=self.user, cwd=self.directory)
+        command = [
+            str(self.bin_directory / name),
+            "-D",
+            str(self.directory),
+            *arguments,
+        ]
+        subprocess.run(
+            command,
+            check=True,
+            stdout=subprocess.DEVNULL,
+            user=self.user,
+            cwd=self.directory,
+        )
 
     def start_server(self, dimension: int) -> None:
-        self.endpoint, worker_count = PostgresEndpoint(find_free_port()), len(os.sched_getaffinity(0))
+        self.endpoint, worker_count = (
+            PostgresEndpoint(find_free_port()),
+            len(os.sched_getaffinity(0)),
+        )
         self.directory.mkdir()
         if self.user:
             shutil.chown(self.directory, self.user)
@@ -84,28 +116,40 @@ class Postgres(Database):
             "max_parallel_maintenance_workers": worker_count - 1, "enable_seqscan": "off",
         }  # fmt: skip
         options = " ".join(f"-c {name}={value}" for name, value in settings.items())
-        self.run_tool("pg_ctl", "start", "-l", str(self.directory / "server.log"), "-o", options)
+        self.run_tool(
+            "pg_ctl", "start", "-l", str(self.directory / "server.log"), "-o", options
+        )
         with self.endpoint.connect_server() as connection:
             connection.execute("CREATE EXTENSION vector")
-            connection.execute(f"CREATE TABLE peers (id bigint, vector halfvec({dimension})) WITH (parallel_workers = {worker_count - 1})")
+            connection.execute(
+                f"CREATE TABLE peers (id bigint, vector halfvec({dimension})) WITH (parallel_workers = {worker_count - 1})"
+            )
 
     def index_rows(self, rows: Vectors) -> None:
         self.endpoint.insert_rows(0, rows)
         with self.endpoint.connect_server() as connection:
-            connection.execute("CREATE INDEX ON peers USING hnsw (vector halfvec_l2_ops) WITH (m = 16, ef_construction = 128)")
+            connection.execute(
+                "CREATE INDEX ON peers USING hnsw (vector halfvec_l2_ops) WITH (m = 16, ef_construction = 128)"
+            )
             connection.execute("VACUUM ANALYZE peers")
 
     def list_parameter_series(self) -> list[list[Parameters]]:
         return [[{"ef_search": width} for width in SEARCH_WIDTHS]]
 
     def list_processes(self) -> list[psutil.Process]:
-        server = psutil.Process(int((self.directory / "postmaster.pid").read_text().split()[0]))
+        server = psutil.Process(
+            int((self.directory / "postmaster.pid").read_text().split()[0])
+        )
         return [server, *server.children()]
 
     def measure_memory_bytes(self) -> int:
         """Return the size of the table and its index, since no process maps all the shared buffers."""
         with self.endpoint.connect_server() as connection:
-            return int(connection.execute("SELECT pg_total_relation_size('peers')").fetchone()[0])
+            return int(
+                connection.execute("SELECT pg_total_relation_size('peers')").fetchone()[
+                    0
+                ]
+            )
 
     def close(self) -> None:
         if (self.directory / "postmaster.pid").exists():

@@ -25,6 +25,7 @@ const notGreater = U8(0x1a)
 
 func main() {
 	for _, t := range []target{avx2, avx512} {
+		t.emitWidenings()
 		t.emitReductions()
 		t.emitScoreTile()
 		t.emitScoreNibbles()
@@ -129,7 +130,15 @@ func emitPrefetch() {
 
 func emitPrefetchElements() {
 	declareFunction("prefetchElements", "func(data *byte, size int, indexes *uint32, count int)")
-	data, size, indexes, remaining := loadPointer("data"), loadInteger("size"), loadPointer("indexes"), loadInteger("count")
+	data, size, indexes, remaining := loadPointer(
+		"data",
+	), loadInteger(
+		"size",
+	), loadPointer(
+		"indexes",
+	), loadInteger(
+		"count",
+	)
 	Label("element")
 	offset := GP64()
 	MOVL(indexes, offset.As32())

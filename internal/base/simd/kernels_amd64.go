@@ -3,6 +3,12 @@
 package simd
 
 //go:noescape
+func widenFloat16AVX2(destination *float32, source *uint16, count int)
+
+//go:noescape
+func widenBFloat16AVX2(destination *float32, source *uint16, count int)
+
+//go:noescape
 func dotAVX2(left *float32, right *float32, count int) (dot float32)
 
 //go:noescape
@@ -22,6 +28,12 @@ func scoreNibblesAVX2(blocks *byte, query *int8, dimension int, blockCount int, 
 
 //go:noescape
 func maskAtMostAVX2(values *float32, masks *uint64, maskCount int, threshold float32) int
+
+//go:noescape
+func widenFloat16AVX512(destination *float32, source *uint16, count int)
+
+//go:noescape
+func widenBFloat16AVX512(destination *float32, source *uint16, count int)
 
 //go:noescape
 func dotAVX512(left *float32, right *float32, count int) (dot float32)

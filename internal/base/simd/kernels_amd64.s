@@ -2,6 +2,46 @@
 
 #include "textflag.h"
 
+// func widenFloat16AVX2(destination *float32, source *uint16, count int)
+// Requires: AVX, F16C
+TEXT ·widenFloat16AVX2(SB), NOSPLIT, $0-24
+	MOVQ destination+0(FP), AX
+	MOVQ source+8(FP), CX
+	MOVQ count+16(FP), DX
+
+loop:
+	VCVTPH2PS (CX), Y0
+	VMOVUPS   Y0, (AX)
+	VCVTPH2PS 16(CX), Y0
+	VMOVUPS   Y0, 32(AX)
+	ADDQ      $0x20, CX
+	ADDQ      $0x40, AX
+	SUBQ      $0x10, DX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func widenBFloat16AVX2(destination *float32, source *uint16, count int)
+// Requires: AVX, AVX2
+TEXT ·widenBFloat16AVX2(SB), NOSPLIT, $0-24
+	MOVQ destination+0(FP), AX
+	MOVQ source+8(FP), CX
+	MOVQ count+16(FP), DX
+
+loop:
+	VPMOVZXWD (CX), Y0
+	VPSLLD    $0x10, Y0, Y0
+	VMOVUPS   Y0, (AX)
+	VPMOVZXWD 16(CX), Y0
+	VPSLLD    $0x10, Y0, Y0
+	VMOVUPS   Y0, 32(AX)
+	ADDQ      $0x20, CX
+	ADDQ      $0x40, AX
+	SUBQ      $0x10, DX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
 // func dotAVX2(left *float32, right *float32, count int) (dot float32)
 // Requires: AVX, FMA3
 TEXT ·dotAVX2(SB), NOSPLIT, $0-28
@@ -676,6 +716,41 @@ loop:
 	DECQ      DX
 	JNZ       loop
 	MOVQ      BX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func widenFloat16AVX512(destination *float32, source *uint16, count int)
+// Requires: AVX, AVX512F
+TEXT ·widenFloat16AVX512(SB), NOSPLIT, $0-24
+	MOVQ destination+0(FP), AX
+	MOVQ source+8(FP), CX
+	MOVQ count+16(FP), DX
+
+loop:
+	VCVTPH2PS (CX), Z0
+	VMOVUPS   Z0, (AX)
+	ADDQ      $0x20, CX
+	ADDQ      $0x40, AX
+	SUBQ      $0x10, DX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func widenBFloat16AVX512(destination *float32, source *uint16, count int)
+// Requires: AVX, AVX512F
+TEXT ·widenBFloat16AVX512(SB), NOSPLIT, $0-24
+	MOVQ destination+0(FP), AX
+	MOVQ source+8(FP), CX
+	MOVQ count+16(FP), DX
+
+loop:
+	VPMOVZXWD (CX), Z0
+	VPSLLD    $0x10, Z0, Z0
+	VMOVUPS   Z0, (AX)
+	ADDQ      $0x20, CX
+	ADDQ      $0x40, AX
+	SUBQ      $0x10, DX
+	JNZ       loop
 	VZEROUPPER
 	RET
 

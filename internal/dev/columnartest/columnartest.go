@@ -56,6 +56,15 @@ func NewSmallSchema(dimension int) *seguepb.Schema {
 	return result
 }
 
+// NewSixteenBitSchema returns a schema with a primary key, a float16 vector and a bfloat16 vector.
+func NewSixteenBitSchema(dimension int) *seguepb.Schema {
+	return &seguepb.Schema{Fields: []*seguepb.Field{
+		{Id: schema.FirstFieldID, Name: "id", Type: schema.TypeInt64, PrimaryKey: true},
+		{Id: schema.FirstFieldID + 1, Name: "float16", Type: schema.TypeFloat16Vector, Dimension: uint32(dimension)},
+		{Id: schema.FirstFieldID + 2, Name: "bfloat16", Type: schema.TypeBFloat16Vector, Dimension: uint32(dimension)},
+	}}
+}
+
 // NewRandomSchema returns a random subset of a NewFullSchema.
 func NewRandomSchema(random *rand.Rand) *seguepb.Schema {
 	keyType := []seguepb.DataType{seguepb.DataType_DATA_TYPE_INT64, seguepb.DataType_DATA_TYPE_STRING}[random.IntN(2)]
@@ -93,12 +102,12 @@ func newRandomValue(random *rand.Rand, field *seguepb.Field) []byte {
 		return []byte(strings.Repeat(fmt.Sprintf("é%d", random.IntN(1000)), random.IntN(4)))
 	case seguepb.DataType_DATA_TYPE_JSON, seguepb.DataType_DATA_TYPE_ARRAY:
 		return fmt.Appendf(nil, "[%d]", random.IntN(1000))
-	case seguepb.DataType_DATA_TYPE_FLOAT_VECTOR:
+	case schema.TypeVector, schema.TypeFloat16Vector, schema.TypeBFloat16Vector:
 		vector := make([]float32, field.GetDimension())
 		for index := range vector {
 			vector[index] = random.Float32()
 		}
-		return column.Cast[byte](vector)
+		return schema.GetEncoding(field).Encode(vector)
 	default:
 		return binary.LittleEndian.AppendUint64(nil, uint64(random.Int64()>>random.IntN(64)-100))
 	}

@@ -19,6 +19,11 @@ func IsVectorField(collectionSchema *seguepb.Schema, fieldID uint32) bool {
 	return schema.IsVector(schema.FindField(collectionSchema, fieldID))
 }
 
+// GetVectorEncoding returns the encoding of the vector field fieldID.
+func GetVectorEncoding(collectionSchema *seguepb.Schema, fieldID uint32) column.Encoding {
+	return schema.GetEncoding(schema.FindField(collectionSchema, fieldID))
+}
+
 // AllowsNulls reports whether the formats can store a null in the column of fieldID. They cannot in
 // a primary key, a vector or a system column.
 func AllowsNulls(collectionSchema *seguepb.Schema, fieldID uint32) bool {

@@ -76,7 +76,7 @@ func PlanLayout(input BuildInput) (Layout, error) {
 	}
 	valueCount := 0
 	for _, page := range input.Vectors.Pages {
-		valueCount += len(page)
+		valueCount += len(page) / input.Vectors.Encoding.GetComponentBytes()
 	}
 	dimension := input.Codebook.Dimension()
 	if input.Vectors.Dimension != dimension || valueCount < len(input.Lists)*dimension ||
@@ -115,9 +115,10 @@ func PlanLayout(input BuildInput) (Layout, error) {
 // not nil, it receives each position's residual, which is valid during the call.
 func (l *Layout) EncodeCodes(input BuildInput, visit func(position int, residual *Residual)) {
 	encoder := NewRowEncoder(input.Codebook)
+	var buffer []float32
 	for index, end := range l.Offsets[1:] {
 		for position := l.Offsets[index]; position < end; position++ {
-			vector := input.Vectors.Row(int(l.GetRow(position)))
+			vector := input.Vectors.DecodeRow(int(l.GetRow(position)), &buffer)
 			encoder.EncodeRow(vector, l.FirstList+uint32(index), l.Codes, position)
 			if visit != nil {
 				visit(int(position), &encoder.residual)

@@ -44,7 +44,7 @@ type Reader interface {
 	ReadColumnInto(scratch Scratch, fieldID uint32) (column.Column, error)
 	// ReadVectors returns a vector column without copying it.
 	ReadVectors(fieldID uint32) (column.Vectors, error)
-	// ReadVectorRange returns the vectors of rows [firstRow, endRow), and reads no other row.
+	// ReadVectorRange returns the vectors of rows [firstRow, endRow) as float32, and reads no other row.
 	ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float32, error)
 	// Verify checks every byte of the segment against the checksums that the segment holds.
 	Verify() error

@@ -67,7 +67,7 @@ func readRows(codec segment.Codec, schema *seguepb.Schema, files [][]byte) (colu
 			return nil, err
 		}
 		for row := range reader.RowCount() {
-			rows[index].Append(column.Cast[byte](vectors.Row(row)))
+			rows[index].Append(vectors.Bytes(row))
 		}
 	}
 	return rows, nil
@@ -116,6 +116,25 @@ func TestGoldenFilesMatchTheEncoderAndDecode(t *testing.T) {
 		require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(decoded))
 		require.Equal(t, stored, getContents(files))
 	})
+}
+
+func TestSixteenBitVectorsMatchTheirGoldenFile(t *testing.T) {
+	codec, schema := segmentv2.Codec{}, columnartest.NewSixteenBitSchema(3)
+	rows := newRows(1, schema, 10)
+	files := encodeRows(t, codec, schema, rows)
+	stored := [][]byte{columnartest.ReadGoldenFile(t, "v2.16-bit.segment.parquet", files[0])}
+	require.Equal(t, stored, files)
+	decoded, err := readRows(codec, schema, stored)
+	require.NoError(t, err)
+	require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(decoded))
+	reader, err := codec.Open(schema, stored)
+	require.NoError(t, err)
+	for index, encoding := range []column.Encoding{column.Float16, column.BFloat16} {
+		values, err := reader.ReadVectorRange(rows[index+1].FieldID, 2, 9)
+		require.NoError(t, err)
+		expected := encoding.AppendDecoded(nil, rows[index+1].Data[2*6:9*6])
+		require.Equal(t, column.Cast[uint32](expected), column.Cast[uint32](values))
+	}
 }
 
 type countingObject struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -126,12 +125,7 @@ func (t elementType) decodeValues(data []byte) []float32 {
 	}
 	switch fmt.Sprintf("%c%d", t.kind, t.size) {
 	case "f2":
-		halves := column.Cast[uint16](data)
-		values := make([]float32, len(halves))
-		for index, bits := range halves {
-			values[index] = DecodeFloat16(bits)
-		}
-		return values
+		return column.Float16.AppendDecoded(nil, data)
 	case "f4":
 		return column.Cast[float32](data)
 	case "f8":
@@ -155,13 +149,4 @@ func convertValues[Element column.Number](data []byte) []float32 {
 		values[index] = float32(element)
 	}
 	return values
-}
-
-// DecodeFloat16 returns the exact value of an IEEE 754 half-precision number, subnormal ones included.
-func DecodeFloat16(bits uint16) float32 {
-	sign, magnitude := uint32(bits&0x8000)<<16, uint32(bits&0x7fff)<<13
-	if bits&0x7c00 == 0x7c00 {
-		return math.Float32frombits(sign | 0x7f800000 | magnitude)
-	}
-	return math.Float32frombits(sign|magnitude) * 0x1p112
 }

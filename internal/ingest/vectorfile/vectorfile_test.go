@@ -3,7 +3,6 @@ package vectorfile
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,12 +64,6 @@ func TestUnsupportedFilesNameTheCause(t *testing.T) {
 	require.NoError(t, err)
 	_, err = reader.ReadRows(1, 2)
 	require.EqualError(t, err, "row 3: the dimension is 7, expected 1")
-}
-
-func TestFloat16SpecialValuesAreExact(t *testing.T) {
-	for bits, expected := range map[uint16]float64{1: 0x1p-24, 0x3ff: 0x3ffp-24, 0x7bff: 65504, 0x8000: math.Copysign(0, -1), 0xfc00: math.Inf(-1)} {
-		require.Equal(t, math.Float64bits(expected), math.Float64bits(float64(DecodeFloat16(bits))))
-	}
 }
 
 func FuzzReadRows(f *testing.F) {

@@ -49,22 +49,3 @@ func CountLargestColumnBytes(batches []Batch) (largestBytes int) {
 	}
 	return largestBytes
 }
-
-// Vectors gives random access to a vector column whose rows are stored in pages.
-type Vectors struct {
-	Dimension int
-	// Every page but the last holds 1 << PageShift rows.
-	PageShift uint
-	Pages     [][]float32
-}
-
-// NewVectors returns the single-page form of contiguous rows.
-func NewVectors(values []float32, dimension int) Vectors {
-	return Vectors{Dimension: dimension, PageShift: 31, Pages: [][]float32{values}}
-}
-
-// Row returns one vector without copying it.
-func (v *Vectors) Row(row int) []float32 {
-	start := (row & (1<<v.PageShift - 1)) * v.Dimension
-	return v.Pages[row>>v.PageShift][start : start+v.Dimension]
-}

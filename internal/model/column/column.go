@@ -5,6 +5,7 @@
 //	int8 to int64   8 bytes, little-endian int64
 //	float, double   8 bytes, little-endian float64
 //	float vector    4 * dimension bytes, little-endian float32
+//	16-bit vector   2 * dimension bytes, little-endian float16 or bfloat16
 //	sparse vector   variable, pairs of a uint32 index and a float32, by ascending index
 //	string          variable, UTF-8
 //	JSON, array     variable, JSON text

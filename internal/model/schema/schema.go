@@ -63,6 +63,9 @@ func IsFunctionOutput(field *seguepb.Field) bool { return field.GetBm25Function(
 
 // GetMinGeneration returns the first generation whose servers know the type and the properties of field.
 func GetMinGeneration(field *seguepb.Field) uint32 {
+	if GetEncoding(field) != column.Float32 {
+		return 3
+	}
 	if IsSparse(field) || field.GetAnalyzer() != nil {
 		return 3
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 // Short names for the field types.
@@ -18,6 +19,9 @@ const (
 	TypeArray  = seguepb.DataType_DATA_TYPE_ARRAY
 	TypeVector = seguepb.DataType_DATA_TYPE_FLOAT_VECTOR
 	TypeSparse = seguepb.DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR
+
+	TypeFloat16Vector  = seguepb.DataType_DATA_TYPE_FLOAT16_VECTOR
+	TypeBFloat16Vector = seguepb.DataType_DATA_TYPE_BFLOAT16_VECTOR
 )
 
 // VectorKind selects the index that searches a field.
@@ -39,6 +43,8 @@ type TypeProperties struct {
 	// Width is the size of a value in a column, or of a component of a dense vector. It is 0 for a variable width.
 	Width      int
 	VectorKind VectorKind
+	// Encoding is that of a dense vector.
+	Encoding column.Encoding
 }
 
 var typeProperties = [...]TypeProperties{
@@ -54,6 +60,9 @@ var typeProperties = [...]TypeProperties{
 	TypeArray:  {Name: "Array"},
 	TypeVector: {Name: "FloatVector", Width: 4, VectorKind: DenseVector},
 	TypeSparse: {Name: "SparseFloatVector", VectorKind: SparseVector},
+
+	TypeFloat16Vector:  {Name: "Float16Vector", Width: 2, VectorKind: DenseVector, Encoding: column.Float16},
+	TypeBFloat16Vector: {Name: "BFloat16Vector", Width: 2, VectorKind: DenseVector, Encoding: column.BFloat16},
 }
 
 // GetTypeProperties returns the properties of a field type, or zero ones if this release lacks it.
@@ -62,6 +71,11 @@ func GetTypeProperties(dataType seguepb.DataType) TypeProperties {
 		return TypeProperties{}
 	}
 	return typeProperties[dataType]
+}
+
+// GetEncoding returns the stored form of the components of a dense vector field. It is Float32 for any other field.
+func GetEncoding(field *seguepb.Field) column.Encoding {
+	return GetTypeProperties(field.GetType()).Encoding
 }
 
 // GetElementField returns a field that describes one element of an array field.

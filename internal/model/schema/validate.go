@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -21,6 +22,8 @@ const (
 	// maxVectorNorm keeps every distance, and sums of many, in the range of float32.
 	maxVectorNorm = 1e15
 )
+
+var componentBuffers = sync.Pool{New: func() any { return new([]float32) }}
 
 // ValueError is a value that a write must not store.
 type ValueError struct {
@@ -76,6 +79,10 @@ func CheckValue(field *seguepb.Field, values *column.Column, row int) error {
 		return jsonvalue.CheckForStorage(values.Bytes(row))
 	case TypeVector:
 		return CheckVector(column.Cast[float32](values.Bytes(row)))
+	case TypeFloat16Vector, TypeBFloat16Vector:
+		buffer := componentBuffers.Get().(*[]float32)
+		defer componentBuffers.Put(buffer)
+		return CheckVector(GetEncoding(field).Decode(values.Bytes(row), buffer))
 	case TypeSparse:
 		return CheckSparseVector(values.Bytes(row))
 	}
@@ -103,6 +110,27 @@ func CheckVector(vector []float32) error {
 		norm = math.Hypot(norm, float64(component))
 	}
 	return fmt.Errorf("the vector's norm is %.3g, expected below %g", norm, maxVectorNorm)
+}
+
+// EncodeVectors returns the column of a vector field for float32 rows, which it can alias. It fails for a finite
+// component beyond the range of the field's type; CheckRows finds the other invalid ones.
+func EncodeVectors(field *seguepb.Field, components []float32) (column.Column, *ValueError) {
+	values, encoding, dimension := NewColumn(field), GetEncoding(field), int(field.GetDimension())
+	values.Data = encoding.Encode(components)
+	var buffer []float32
+	for row := 0; encoding != column.Float32 && row < values.Len(); row++ {
+		for index, rounded := range encoding.Decode(values.Bytes(row), &buffer) {
+			if original := components[row*dimension+index]; !simd.IsFinite(rounded) && simd.IsFinite(original) {
+				return values, &ValueError{
+					field.GetName(),
+					row,
+					fmt.Errorf("component %d is %v, outside the range of %s",
+						index, original, GetTypeProperties(field.GetType()).Name),
+				}
+			}
+		}
+	}
+	return values, nil
 }
 
 func checkString(value []byte, maxLength int) error {

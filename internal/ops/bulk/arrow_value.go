@@ -11,8 +11,8 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"github.com/x448/float16"
 
-	"github.com/segue-db/segue/internal/ingest/vectorfile"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -125,7 +125,7 @@ func appendArrowVector(output *target, elements arrow.Array, start, end int) err
 		}
 	case *array.Float16:
 		for index, value := range elements.Values()[start:end] {
-			vector[index] = vectorfile.DecodeFloat16(value.Uint16())
+			vector[index] = float16.Frombits(value.Uint16()).Float32()
 		}
 	}
 	return nil
@@ -149,7 +149,7 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 	}
 	switch values := values.(type) {
 	case *array.Float16:
-		return formatFiniteFloat(output, float64(vectorfile.DecodeFloat16(values.Value(row).Uint16())))
+		return formatFiniteFloat(output, float64(float16.Frombits(values.Value(row).Uint16()).Float32()))
 	case *array.Float32:
 		return formatFiniteFloat(output, float64(values.Value(row)))
 	case *array.Float64:

@@ -78,13 +78,14 @@ func Export(
 	}
 	writeRows := func(file *os.File) (err error) {
 		var output sink
+		fileSchema := widenSchema(source.schema)
 		switch format {
 		case Parquet:
-			output = newParquetSink(file, source.schema, definitionText)
+			output = newParquetSink(file, fileSchema, definitionText)
 		case JSONLines:
-			output = &jsonSink{file, source.schema}
+			output = &jsonSink{file, fileSchema}
 		default:
-			if output, err = newVectorSink(file, format, source.schema, options.VectorField); err == nil {
+			if output, err = newVectorSink(file, format, fileSchema, options.VectorField); err == nil {
 				c.reportNotice(
 					"%s holds one vector field in ascending key order, without the keys and other fields",
 					format,
@@ -156,6 +157,7 @@ func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (pa
 	if err := removeRepeatedKeys(e.source.schema, rows); err != nil {
 		return page{}, err
 	}
+	widenRows(e.source.schema, rows)
 	result.writeRows, err = e.output.encodeRows(rows)
 	return result, err
 }

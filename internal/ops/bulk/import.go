@@ -230,13 +230,16 @@ func (i *importer) hasKeys(file *input) bool {
 }
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
-	hasKeys := i.hasKeys(file)
+	hasKeys, fileSchema := i.hasKeys(file), widenSchema(i.collection.schema)
 	nextTask := func(context.Context) (func() (decodedChunk, error), error) {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
-			builder := newRowBuilder(i.collection.schema, !hasKeys)
+			builder := newRowBuilder(fileSchema, !hasKeys)
 			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
+			if err == nil {
+				err = narrowRows(i.collection.schema, builder.rows, builder.rowNumbers)
+			}
 			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
 			return decodedChunk{builder.rows, builder.rowNumbers, fraction, !hasKeys && !i.options.Replace}, err
 		}, err

@@ -92,14 +92,14 @@ func checkWriteBytes(size int) error {
 
 // decodeColumn returns rowCount values of field. data is nil if the request omits the field.
 func decodeColumn(field *seguepb.Field, data *schemapb.FieldData, rowCount int) (column.Column, error) {
+	if schema.IsVector(field) {
+		return decodeVectors(field, data, rowCount)
+	}
 	decoded := schema.NewColumn(field)
 	if declared, expected := data.GetType(), milvusTypes[field.GetType()]; declared != schemapb.DataType_None &&
 		declared != expected &&
 		(declared != schemapb.DataType_String || expected != schemapb.DataType_VarChar) {
 		return decoded, newInvalidError("the data has type %s, expected %s", declared, expected)
-	}
-	if schema.IsVector(field) {
-		return decodeVectors(field, data, rowCount)
 	}
 	if schema.IsSparse(field) {
 		return decodeSparseVectors(field, data, rowCount)
@@ -167,32 +167,6 @@ func appendOmittedValue(target *column.Column, field *seguepb.Field) (isOptional
 		return false
 	}
 	return true
-}
-
-func decodeVectors(field *seguepb.Field, data *schemapb.FieldData, rowCount int) (column.Column, error) {
-	decoded, dimension := schema.NewColumn(field), int(field.GetDimension())
-	vectors := data.GetVectors()
-	values := vectors.GetFloatVector().GetData()
-	switch {
-	case vectors.GetFloatVector() == nil:
-		return decoded, newInvalidError("the request has no FloatVector data")
-	case vectors.GetDim() != int64(dimension):
-		return decoded, newInvalidError("the dimension is %d, expected %d", vectors.GetDim(), dimension)
-	case len(values) != rowCount*dimension:
-		return decoded, newInvalidError(
-			"the data has %d components, expected %d rows of dimension %d",
-			len(values),
-			rowCount,
-			dimension,
-		)
-	}
-	for row, isValid := range data.GetValidData() {
-		if !isValid {
-			return decoded, newInvalidError("row %d is null, and the field is not nullable", row)
-		}
-	}
-	decoded.Data = column.Cast[byte](values)
-	return decoded, nil
 }
 
 var errEmptyJSON = errors.New(`the value is not valid JSON, but empty. The Node SDK sends null, false, 0 and "" so; ` +

@@ -82,13 +82,8 @@ func encodeColumn(field *seguepb.Field, values *column.Column) (*schemapb.FieldD
 	}
 	var scalars *schemapb.ScalarField
 	switch field.GetType() {
-	case schema.TypeVector:
-		data.Field = &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{
-			Dim: int64(field.GetDimension()),
-			Data: &schemapb.VectorField_FloatVector{
-				FloatVector: &schemapb.FloatArray{Data: column.Cast[float32](values.Data)},
-			},
-		}}
+	case schema.TypeVector, schema.TypeFloat16Vector, schema.TypeBFloat16Vector:
+		data.Field = &schemapb.FieldData_Vectors{Vectors: encodeVectors(field, values)}
 		return data, nil
 	case schema.TypeSparse:
 		data.Field = &schemapb.FieldData_Vectors{Vectors: encodeSparseVectors(values)}

@@ -30,6 +30,9 @@ var milvusTypes = [...]schemapb.DataType{
 	schema.TypeArray:  schemapb.DataType_Array,
 	schema.TypeVector: schemapb.DataType_FloatVector,
 	schema.TypeSparse: schemapb.DataType_SparseFloatVector,
+
+	schema.TypeFloat16Vector:  schemapb.DataType_Float16Vector,
+	schema.TypeBFloat16Vector: schemapb.DataType_BFloat16Vector,
 }
 
 func decodeType(milvusType schemapb.DataType) (seguepb.DataType, error) {
@@ -205,7 +208,7 @@ func decodeTypeParameters(field *seguepb.Field, source *schemapb.FieldSchema) (e
 		return uint32(size), err
 	}
 	switch field.Type {
-	case schema.TypeVector:
+	case schema.TypeVector, schema.TypeFloat16Vector, schema.TypeBFloat16Vector:
 		field.Dimension, err = parseSize("dim", maxDimension)
 	case schema.TypeArray:
 		if field.ElementType, err = decodeType(

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -130,7 +131,7 @@ func (t *searchTemplate) fillSearch(
 	search.Strong = isStrongLevel(t.plan.collection, t.request, arguments.guaranteeTimestamp)
 	vector, hasPrefix := bytes.CutPrefix(arguments.placeholderGroup, t.vectorPrefix)
 	if hasPrefix && len(vector) == 4*int(search.Field.GetDimension()) {
-		search.Vectors, err = checkQueryVectors(search.Field, vector)
+		search.Vectors, err = checkQueryVectors(search.Field, column.Cast[float32](vector))
 	} else {
 		search.Vectors, err = decodeQueryVectors(search.Field, arguments.placeholderGroup)
 	}

@@ -138,12 +138,12 @@ func decodeSparseQueries(
 	if input != nil {
 		expectedType = commonpb.PlaceholderType_VarChar
 	}
-	values, err := decodePlaceholder(field, encodedGroup, expectedType)
+	placeholder, err := decodePlaceholder(field, encodedGroup, expectedType)
 	if err != nil {
 		return nil, err
 	}
-	queries, termCount := make([]*seguepb.SparseQuery, len(values)), 0
-	for index, value := range values {
+	queries, termCount := make([]*seguepb.SparseQuery, len(placeholder.GetValues())), 0
+	for index, value := range placeholder.GetValues() {
 		if input != nil {
 			if len(value) > maxStringBytes || !utf8.Valid(value) {
 				return nil, newInvalidError(

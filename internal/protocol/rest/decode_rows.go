@@ -158,7 +158,7 @@ func (d *rowDecoder) readField(builder *columnBuilder) (err error) {
 	}
 	if builder.dimension > 0 {
 		builder.validFlags = append(builder.validFlags, true)
-		builder.vectors, err = d.readVector(builder.vectors)
+		builder.vectors, err = d.readFieldVector(builder.vectors, builder.field.GetDataType())
 		if dimension := len(
 			builder.vectors,
 		) - d.rowCount*builder.dimension; err == nil &&

@@ -159,7 +159,7 @@ func (e *encoder) writeFields(columns []*schemapb.FieldData, row int, skippedNam
 		if sparse := data.GetVectors().GetSparseFloatVector(); sparse != nil {
 			e.text = schema.AppendSparseJSON(e.text, sparse.Contents[row])
 		} else if vectors := data.GetVectors(); vectors != nil {
-			e.writeVector(vectors.GetFloatVector().Data[row*int(vectors.Dim):][:vectors.Dim])
+			e.writeFieldVector(vectors, row)
 		} else if len(data.ValidData) > 0 && !data.ValidData[row] {
 			e.writeRaw("null")
 		} else {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -64,7 +63,7 @@ func (c *coldReader) verifyValue(value storedValue) error {
 }
 
 // LoadVectors implements ivf.VectorLoader.
-func (e *executor) LoadVectors(hits []ivf.Hit, vectors [][]float32) {
+func (e *executor) LoadVectors(hits []ivf.Hit, vectors [][]byte) {
 	columnIndex := filter.GetColumnIndex(e.schema, e.request.GetSearch().GetFieldId())
 	e.cold.batch.Reset()
 	for _, hit := range hits {
@@ -78,7 +77,7 @@ func (e *executor) LoadVectors(hits []ivf.Hit, vectors [][]float32) {
 		if data == nil {
 			continue
 		}
-		vectors[index] = column.Cast[float32](data)
+		vectors[index] = data
 		// The output can read the mapped bytes.
 		if part, row := e.locateHit(hits[index]); !slices.Contains(e.outputs, columnIndex) {
 			e.cold.markCopied(storedValue{storedRow{part, row}, columnIndex})

@@ -94,6 +94,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	}
 
 	e.query = ivf.Query{
+		Encoding:     schema.GetEncoding(schema.FindField(e.schema, search.GetFieldId())),
 		Metric:       search.GetMetric(),
 		K:            int(e.request.GetLimit()),
 		Exact:        search.GetExact(),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/preempt"
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -43,9 +42,9 @@ func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 		}
 		for _, page := range source.Vectors.Pages {
 			if hasRefiner {
-				paging.MarkCold(column.Cast[byte](page))
+				paging.MarkCold(page)
 			} else {
-				requestHugePages(ctx, column.Cast[byte](page))
+				requestHugePages(ctx, page)
 			}
 		}
 	}

@@ -48,9 +48,7 @@ func (s *RowSet) getPriority(columnIndex int) filecache.Priority {
 func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) []*filecache.Range {
 	values := &s.Table.Columns[columnIndex]
 	parts, locations := [][]byte{values.Data}, [][]byte{values.Nulls, column.Cast[byte](values.Offsets)}
-	for _, page := range s.Vectors[columnIndex].Vectors.Pages {
-		parts = append(parts, column.Cast[byte](page))
-	}
+	parts = append(parts, s.Vectors[columnIndex].Vectors.Pages...)
 	priority := s.getPriority(columnIndex)
 	if priority == filecache.IndexPriority {
 		return filecache.FindRanges(files, priority, append(parts, locations...)...)

@@ -113,7 +113,7 @@ func (s *RowSet) hasKey(row uint32, key []byte) bool {
 // estimateValueBytes returns at least 1.
 func (s *RowSet) estimateValueBytes(columnIndex int) int {
 	meanBytes := len(s.Table.Columns[columnIndex].Data) / max(s.GetKeys().Len(), 1)
-	return max(meanBytes, 4*s.Vectors[columnIndex].Vectors.Dimension, 1)
+	return max(meanBytes, int(s.Vectors[columnIndex].Vectors.RowBytes), 1)
 }
 
 func (s *RowSet) verifyInSteps(columnIndex, first, end int, checkpoint *preempt.Checkpoint) {
@@ -157,9 +157,9 @@ func (s *RowSet) verifyVectors(columnIndex, first, end int) (err error) {
 	vectors := &s.Vectors[columnIndex].Vectors
 	for first < end && err == nil {
 		page := first >> vectors.PageShift
-		elements := vectors.Pages[page][(first-page<<vectors.PageShift)*vectors.Dimension:]
+		data := vectors.Pages[page][(first-page<<vectors.PageShift)*int(vectors.RowBytes):]
 		rowCount := min(end, (page+1)<<vectors.PageShift) - first
-		err = s.segment.verifier.VerifyBytes(column.Cast[byte](elements[:rowCount*vectors.Dimension]))
+		err = s.segment.verifier.VerifyBytes(data[:rowCount*int(vectors.RowBytes)])
 		first += rowCount
 	}
 	return err

@@ -173,7 +173,10 @@ func (a *attempt) newLogSource(rows column.Batch, indexedFieldCount int, tombsto
 	for index := range rows {
 		source.rowBytes += columnar.GetBlockSize(&rows[index]) / max(rows.Len(), 1)
 		if columnar.IsVectorField(a.schema, rows[index].FieldID) {
-			source.vectors[index] = column.NewVectors(column.Cast[float32](rows[index].Data), rows[index].Width/4)
+			source.vectors[index] = column.WrapVectors(
+				columnar.GetVectorEncoding(a.schema, rows[index].FieldID),
+				&rows[index],
+			)
 		}
 	}
 	for row, position := range column.Cast[schema.Position](rows.Find(schema.PositionFieldID).Data) {

@@ -17,9 +17,10 @@ const (
 
 // assignBatch is the scratch memory of Assign.
 type assignBatch struct {
-	scorers     [assignBatchRows]listScorer
-	transformed []float32
-	codes       []int8
+	scorers       [assignBatchRows]listScorer
+	decodedVector []float32
+	transformed   []float32
+	codes         []int8
 }
 
 var assignBatchPool = sync.Pool{New: func() any { return new(assignBatch) }}
@@ -39,7 +40,7 @@ func (c *Codebook) Assign(vectors column.Vectors, firstRow int, lists []uint32) 
 		scorers := batch.scorers[:len(part)]
 		for index := range scorers {
 			rowCodes := batch.codes[index*c.CodeDimension:][:c.CodeDimension]
-			c.TransformRow(vectors.Row(firstRow+index), batch.transformed)
+			c.TransformRow(vectors.DecodeRow(firstRow+index, &batch.decodedVector), batch.transformed)
 			scorers[index].resetScorer(&c.groupTable, &c.nearest)
 			scorers[index].setCodes(rowCodes, rabitq.QuantizeVector(batch.transformed, rowCodes))
 		}

@@ -156,6 +156,7 @@ func (b *Buffer) encodeRows(
 	lists []uint32,
 	worker, workerCount int,
 ) {
+	var buffer []float32
 	for index, listNumber := range lists {
 		if int(listNumber)%workerCount != worker {
 			continue
@@ -166,7 +167,12 @@ func (b *Buffer) encodeRows(
 			list = b.growList(list)
 			entry.list.Store(list)
 		}
-		encoder.EncodeRow(vectors.Row(firstRow+index), listNumber, list.getCodes(int(list.codesSize)), count)
+		encoder.EncodeRow(
+			vectors.DecodeRow(firstRow+index, &buffer),
+			listNumber,
+			list.getCodes(int(list.codesSize)),
+			count,
+		)
 		list.getRows()[count] = uint32(firstRow + index)
 		entry.rowCount.Store(count + 1)
 	}

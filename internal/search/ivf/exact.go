@@ -2,7 +2,6 @@ package ivf
 
 import (
 	"github.com/segue-db/segue/internal/base/simd"
-	"github.com/segue-db/segue/internal/model/column"
 )
 
 // exactRowsPerBatch bounds the rows that are queued for an exact scan.
@@ -100,7 +99,7 @@ func (s *Searcher) scoreQueuedRows() {
 func (s *Searcher) prefetchQueuedRow(queued *queuedRow, row *storedRow) {
 	source := &s.sources[queued.source]
 	if queued.plan == nil {
-		*row = storedRow{data: column.Cast[byte](source.getVector(queued.row))}
+		*row = storedRow{data: source.getStoredVector(queued.row)}
 		prefetchData(row.data)
 	} else if source.prefetchRow(row, queued.row, queued.row); row.isRefined {
 		row.list, row.rank = source.Index.findList(queued.row), 0

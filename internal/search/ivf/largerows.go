@@ -20,6 +20,7 @@ type largeRowFinder struct {
 	rowCount            int
 	squaredDeviationSum float64
 	normRatios          []float32
+	decodedVector       []float32
 }
 
 // appendLargeRows appends the large rows below rowCount that no earlier call has seen.
@@ -30,7 +31,7 @@ func (f *largeRowFinder) appendLargeRows(rows []uint32, c *Codebook, vectors col
 	firstRow, trainedNorm := f.rowCount, float64(c.Parameters.QueryNorm)
 	f.rowCount, f.normRatios = rowCount, resize(f.normRatios, rowCount-firstRow)
 	for index := range f.normRatios {
-		ratio := measureRadius(nil, vectors.Row(firstRow+index)) / trainedNorm
+		ratio := measureRadius(nil, vectors.DecodeRow(firstRow+index, &f.decodedVector)) / trainedNorm
 		f.normRatios[index] = float32(ratio)
 		// Without the cap, one outlier would hide the other large rows.
 		deviation := min(ratio, maxLargeRatio) - 1

@@ -7,7 +7,7 @@ const MaxLoadedVectors = 32
 type VectorLoader interface {
 	// LoadVectors sets an entry of vectors, which is parallel to hits, to a verified copy that is valid until its next
 	// call. It leaves the entry nil if the search must read the Source.
-	LoadVectors(hits []Hit, vectors [][]float32)
+	LoadVectors(hits []Hit, vectors [][]byte)
 }
 
 // loadVectors sets the vectors that the query's Loader copies.

@@ -211,7 +211,7 @@ type Member struct {
 	refiner rabitq.Refiner
 	vectors column.Vectors
 	// page is the only page of vectors, or nil. It saves a cache miss for each member.
-	page []float32
+	page []byte
 }
 
 // NewMember describes a source with an Index.
@@ -226,11 +226,11 @@ func NewMember(source *Source) Member {
 	return member
 }
 
-func (m *Member) getVector(row uint32) []float32 {
+func (m *Member) getStoredVector(row uint32) []byte {
 	if m.page == nil {
-		return m.vectors.Row(int(row))
+		return m.vectors.Bytes(int(row))
 	}
-	return m.page[int(row)*m.vectors.Dimension:][:m.vectors.Dimension]
+	return m.page[int(row)*int(m.vectors.RowBytes):][:m.vectors.RowBytes]
 }
 
 // maxPrefetchedMembers bounds the work of prefetchMembers.
@@ -247,12 +247,21 @@ func (s *Source) prefetchOrigin(row uint32) {
 	}
 }
 
-func (s *Source) getVector(row uint32) []float32 {
+func (s *Source) getStoredVector(row uint32) []byte {
 	if s.Members == nil {
-		return s.Vectors.Row(int(row))
+		return s.Vectors.Bytes(int(row))
 	}
 	member, memberRow := s.Index.origins.Locate(row)
-	return s.Members[member].getVector(memberRow)
+	return s.Members[member].getStoredVector(memberRow)
+}
+
+// decodeRow returns the components of a row, as column.Encoding.Decode does.
+func (s *Source) decodeRow(row uint32, buffer *[]float32) []float32 {
+	if s.Members == nil {
+		return s.Vectors.DecodeRow(int(row), buffer)
+	}
+	member, memberRow := s.Index.origins.Locate(row)
+	return s.Members[member].vectors.DecodeRow(int(memberRow), buffer)
 }
 
 // prefetchRow sets stored to the refined form of a row if it has one, or else to its vector, and starts loading that.
@@ -270,7 +279,7 @@ func (s *Source) prefetchRow(stored *storedRow, row, position uint32) {
 	if stored.isRefined = refiner != nil && refiner.HasRows(); stored.isRefined {
 		stored.data = refiner.GetRow(position)
 	} else {
-		stored.data = column.Cast[byte](s.getVector(row))
+		stored.data = s.getStoredVector(row)
 	}
 	prefetchData(stored.data)
 }

@@ -17,7 +17,7 @@ func TestRowsOfEqualFloat32DistanceAreOrderedInFloat64(t *testing.T) {
 		seguepb.Metric_METRIC_INNER_PRODUCT: {[]float32{1e5, 1}, []float32{1e5, 1, 1e5, 2, 1e5, 3}},
 		seguepb.Metric_METRIC_COSINE:        {[]float32{1, 0}, []float32{1, 3e-5, 1, 2e-5, 1, 1e-5}},
 	} {
-		vectors := column.Vectors{Dimension: 2, PageShift: 8, Pages: [][]float32{test.rows}}
+		vectors := column.NewVectors(test.rows, 2)
 		sources := []ivf.Source{{Vectors: vectors, RowCount: 3}}
 		for usesFloat32, expectedRow := range map[bool]uint32{false: 2, true: 0} {
 			hits := searchSources(

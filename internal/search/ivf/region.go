@@ -92,7 +92,8 @@ func normalizeForMetric(metric seguepb.Metric, vector, buffer []float32) []float
 
 // regionBuilder derives the regions of one source.
 type regionBuilder struct {
-	source Source
+	decodedVector []float32
+	source        Source
 	// trainsLists gives each large region a trained codebook instead of one list.
 	trainsLists bool
 }
@@ -155,7 +156,7 @@ func (b *regionBuilder) findMedians(rows []uint32) (center []float32, typicalRad
 	var sample [][]float32
 	for _, row := range selectEvenly(rows, sampleRowsPerList) {
 		buffer := make([]float32, codebook.Dimension())
-		sample = append(sample, normalizeForMetric(codebook.Metric(), b.source.getVector(row), buffer))
+		sample = append(sample, normalizeForMetric(codebook.Metric(), b.source.decodeRow(row, new([]float32)), buffer))
 	}
 	values, radii := make([]float32, len(sample)), make([]float64, len(sample))
 	for element := range codebook.Dimension() {
@@ -177,7 +178,7 @@ func (b *regionBuilder) addBands(rows []uint32, center []float32, typicalRadius 
 	parent := b.source.Index
 	bands, buffer := map[int]*region{}, make([]float32, parent.codebook.Dimension())
 	for _, row := range rows {
-		radius := measureRadius(center, normalizeForMetric(parent.codebook.Metric(), b.source.getVector(row), buffer))
+		radius := measureRadius(center, normalizeForMetric(parent.codebook.Metric(), b.getVector(row), buffer))
 		number := findBand(radius, typicalRadius)
 		if bands[number] == nil {
 			bands[number] = &region{center: center, minRadius: radius}
@@ -207,7 +208,7 @@ func (b *regionBuilder) selectLargestRows(rows []uint32) (largest []uint32) {
 	var heap hitHeap
 	heap.reset(alwaysExactRows, nil)
 	for _, row := range rows {
-		heap.offerEntry(hitEntry{Hit: Hit{Row: row, Distance: -float32(measureRadius(nil, b.source.getVector(row)))}})
+		heap.offerEntry(hitEntry{Hit: Hit{Row: row, Distance: -float32(measureRadius(nil, b.getVector(row)))}})
 	}
 	for _, entry := range heap.entries {
 		largest = append(largest, entry.Row)
@@ -215,9 +216,14 @@ func (b *regionBuilder) selectLargestRows(rows []uint32) (largest []uint32) {
 	return largest
 }
 
+// getVector returns the components of a row, which are valid until the next call.
+func (b *regionBuilder) getVector(row uint32) []float32 {
+	return b.source.decodeRow(row, &b.decodedVector)
+}
+
 func (b *regionBuilder) gatherVectors(rows []uint32, values []float32) []float32 {
 	for _, row := range rows {
-		values = append(values, b.source.getVector(row)...)
+		values = append(values, b.getVector(row)...)
 	}
 	return values
 }
@@ -257,7 +263,7 @@ func (b *regionBuilder) indexRows(rows []uint32) *Index {
 	encoder := rabitq.NewRowEncoder(codebook.Codebook)
 	for list, indexes := range groupIndexes(lists, codebook.ListCount()) {
 		for _, index := range indexes {
-			encoder.EncodeRow(b.source.getVector(rows[index]), uint32(list), layout.Codes, uint32(len(layout.Rows)))
+			encoder.EncodeRow(b.getVector(rows[index]), uint32(list), layout.Codes, uint32(len(layout.Rows)))
 			layout.Rows = append(layout.Rows, rows[index])
 		}
 		layout.Offsets = append(layout.Offsets, uint32(len(layout.Rows)))

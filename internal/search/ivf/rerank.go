@@ -8,7 +8,6 @@ import (
 
 	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/rabitq"
-	"github.com/segue-db/segue/internal/model/column"
 )
 
 const (
@@ -37,7 +36,9 @@ type collector struct {
 	sortedHits    []Hit
 	// loadedHits and loadedVectors are the arguments of a VectorLoader.
 	loadedHits    [MaxLoadedVectors]Hit
-	loadedVectors [MaxLoadedVectors][]float32
+	loadedVectors [MaxLoadedVectors][]byte
+	// decodedVector is the buffer of decodeVector.
+	decodedVector []float32
 	// foundCount counts the rows that are certain to match, up to at least k.
 	foundCount int
 	// No row that is farther than threshold is needed.
@@ -51,8 +52,8 @@ type collector struct {
 // finalist is a row that awaits its exact distance. Distance is its lower bound.
 type finalist struct {
 	hitEntry
-	// vector is nil unless the bound is from it.
-	vector []float32
+	// vector is nil unless the bound is from it. It is in the stored form.
+	vector []byte
 }
 
 // storedRow is what a rerank reads of a row.
@@ -137,8 +138,8 @@ func (s *Searcher) isLosingDuplicate(entry *candidate) bool {
 func prefetchData(data []byte) { simd.Prefetch(data[:min(len(data), maxPrefetchBytes)]) }
 
 // scoreRow offers a matching row with its exact distance.
-func (s *Searcher) scoreRow(entry hitEntry, vector []float32) {
-	switch s.setDistance(&entry.Hit, vector); {
+func (s *Searcher) scoreRow(entry hitEntry, vector []byte) {
+	switch s.setDistance(&entry.Hit, s.decodeVector(vector)); {
 	case entry.Distance < s.minDistance:
 		s.belowRangeCount++
 	case s.hasMaxDistance && entry.Distance >= s.maxDistance:
@@ -148,12 +149,17 @@ func (s *Searcher) scoreRow(entry hitEntry, vector []float32) {
 	}
 }
 
-// readVector returns the vector of hit, which the search is about to use.
-func (s *Searcher) readVector(hit Hit) []float32 {
+// decodeVector returns the components of a stored vector, which are valid until the next call.
+func (s *Searcher) decodeVector(vector []byte) []float32 {
+	return s.query.Encoding.Decode(vector, &s.decodedVector)
+}
+
+// readVector returns the stored vector of hit, which the search is about to use.
+func (s *Searcher) readVector(hit Hit) []byte {
 	source := &s.sources[hit.Source]
-	vector := source.getVector(hit.Row)
+	vector := source.getStoredVector(hit.Row)
 	s.statistics.ExactRows++
-	source.recordRead(hit.Row, column.Cast[byte](vector))
+	source.recordRead(hit.Row, vector)
 	return vector
 }
 
@@ -176,15 +182,15 @@ func (p *plan) estimateRefinedDistance(row *storedRow) (distance, maxError float
 // rerankRow offers a matching row. p may be nil unless the row is refined.
 func (s *Searcher) rerankRow(p *plan, entry hitEntry, row *storedRow) {
 	s.sources[entry.Source].recordRead(entry.Row, row.data)
-	var vector []float32
+	var vector []byte
 	var distance, maxError float32
 	if row.isRefined {
 		s.statistics.RefinedRows++
 		distance, maxError = p.estimateRefinedDistance(row)
 	} else {
 		s.statistics.ExactRows++
-		vector = column.Cast[float32](row.data)
-		distance, maxError = s.scorer.estimateDistance(vector)
+		vector = row.data
+		distance, maxError = s.scorer.estimateDistance(s.decodeVector(vector))
 	}
 	lower, upper := distance-maxError, distance+maxError
 	switch isBounded := simd.IsFinite(upper - lower); {
@@ -247,11 +253,11 @@ func (s *Searcher) scoreVectors(finalists []finalist) {
 		for ; prefetchedCount < min(index+rerankPrefetchRows, len(finalists)); prefetchedCount++ {
 			if next := &finalists[prefetchedCount]; next.vector == nil {
 				next.vector = s.readVector(next.Hit)
-				prefetchData(column.Cast[byte](next.vector))
+				prefetchData(next.vector)
 			}
 		}
 		entry := finalists[index].hitEntry
-		s.setDistance(&entry.Hit, finalists[index].vector)
+		s.setDistance(&entry.Hit, s.decodeVector(finalists[index].vector))
 		s.addHit(entry)
 	}
 }

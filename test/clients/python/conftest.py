@@ -16,6 +16,17 @@ def cluster(
         yield started
 
 
+@pytest.fixture(scope="session")
+def latest_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """A cluster of generation 3. A module that needs it overrides the fixture cluster."""
+    flags = [
+        "--server-flag=coordinator:--split-rows=700",
+        "--server-flag=coordinator:--min-training-rows=1000",
+    ]
+    with start_cluster(tmp_path_factory.mktemp("cluster"), 3, *flags) as started:
+        yield started
+
+
 @pytest.fixture
 def client(cluster: LocalCluster) -> Iterator[MilvusClient]:
     connected = MilvusClient(cluster.get_uri(), timeout=60)

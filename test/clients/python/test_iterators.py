@@ -156,7 +156,9 @@ def test_search_iterator_returns_rows_that_are_replaced_meanwhile_once(
         iterator = client.search_iterator(name, [origin], batch_size=700)
     hits = read_pages(iterator, 3)
     behind_cursor = [{"id": key, "vector": origin} for key in expected_keys[-100:]]
-    after_cursor = [{"id": key, "vector": [99.0] * DIMENSION} for key in expected_keys[:100]]
+    after_cursor = [
+        {"id": key, "vector": [99.0] * DIMENSION} for key in expected_keys[:100]
+    ]
     client.upsert(name, behind_cursor + after_cursor)
     client.flush(name)
     assert list_keys(hits + read_pages(iterator)) == expected_keys
@@ -175,7 +177,9 @@ def test_search_iterator_without_its_view_fails_only_if_its_rows_are_gone(
     vectors = create_tied_rows(client, name, "L2")
     origin = [0.0] * DIMENSION
     even, odd = (
-        client.search_iterator(name, [origin], batch_size=700, filter=f"id % 2 == {parity}")
+        client.search_iterator(
+            name, [origin], batch_size=700, filter=f"id % 2 == {parity}"
+        )
         for parity in (0, 1)
     )
     even_hits = read_pages(even, 2)

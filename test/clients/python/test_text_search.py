@@ -5,14 +5,13 @@ import math
 import random
 import re
 import subprocess
-import time
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster, start_cluster
+from lifecycle import check_across_copies, check_across_rewrites
+from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster
 from pymilvus import (
     AnnSearchRequest,
     CollectionSchema,
@@ -35,11 +34,9 @@ Row = dict[str, Any]
 pytestmark = pytest.mark.pymilvus
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    flag = "--server-flag=coordinator:--split-rows=700"
-    with start_cluster(tmp_path_factory.mktemp("cluster"), 3, flag) as started:
-        yield started
+@pytest.fixture
+def cluster(latest_cluster: LocalCluster) -> LocalCluster:
+    return latest_cluster
 
 
 def create_products(
@@ -134,7 +131,9 @@ class Model:
             if query.keys() & row["sparse"].keys()
         }
 
-    def check_searches(self, name: str, expression: str, keys: set[int]) -> None:
+    def check_searches(
+        self, client: MilvusClient, name: str, expression: str, keys: set[int]
+    ) -> None:
         texts = [self.generate_text(5), WORDS[-1], "unknown", "!"]
         vectors = [self.generate_vector(), self.generate_vector()]
         cases: list[tuple[str, list[Any], Any]] = [
@@ -143,7 +142,7 @@ class Model:
         ]
         for field, queries, score_maps in cases:
             offset = self.generator.choice([0, 0, 7])
-            results = self.client.search(
+            results = client.search(
                 name, queries, expression, 15, anns_field=field, offset=offset, **STRONG
             )
             for hits, scores in zip(results, score_maps, strict=True):
@@ -154,9 +153,9 @@ class Model:
                     [scores[key] for key in expected], rel=1e-5
                 )
 
-    def check_compound_searches(self, name: str) -> None:
+    def check_compound_searches(self, client: MilvusClient, name: str) -> None:
         texts = [self.generate_text(3), self.generate_text(3)]
-        grouped = self.client.search(
+        grouped = client.search(
             name, texts, anns_field="terms", group_by_field="price", **STRONG
         )
         for hits, text in zip(grouped, texts, strict=True):
@@ -176,14 +175,13 @@ class Model:
         ):
             for rank, key in enumerate(rank_keys(scores)[:30], 1):
                 fused[key] = fused.get(key, 0) + 1 / (60 + rank)
-        hits = self.client.hybrid_search(name, requests, RRFRanker(), 20, **STRONG)[0]
+        hits = client.hybrid_search(name, requests, RRFRanker(), 20, **STRONG)[0]
         assert [hit["id"] for hit in hits] == rank_keys(fused)[:20]
 
-    def check_reads(self, name: str | None = None) -> None:
-        name = name or self.name
-        stored = self.client.query(name, "id >= 0", ["*"], **STRONG)
+    def check_reads(self, client: MilvusClient, name: str) -> None:
+        stored = client.query(name, "id >= 0", ["*"], **STRONG)
         assert {row["id"]: row for row in stored} == self.rows
-        self.check_compound_searches(name)
+        self.check_compound_searches(client, name)
         words = self.generator.sample(WORDS[:20], 3)
         match = f"TEXT_MATCH(title, '{' '.join(words).upper()}'"
         terms = set(split_terms(" ".join(words)))
@@ -201,9 +199,9 @@ class Model:
             f"not {match})": lambda row: row["title"] and not counts[row["id"]],
         }.items():
             keys = {key for key, row in self.rows.items() if predicate(row)}
-            found = self.client.query(name, expression, ["id"], **STRONG)
+            found = client.query(name, expression, ["id"], **STRONG)
             assert [row["id"] for row in found] == sorted(keys), expression
-            self.check_searches(name, expression, keys)
+            self.check_searches(client, name, expression, keys)
 
 
 def test_reads_agree_with_the_model_across_flushes_splits_and_copies(
@@ -212,19 +210,7 @@ def test_reads_agree_with_the_model_across_flushes_splits_and_copies(
     create_products(client, name)
     assert client.search(name, ["boot"], anns_field="terms") == [[]]
     model = Model(client, name)
-    for row_count in (2500, 600):
-        model.write_rows(row_count)
-        model.check_reads()
-        client.flush(name)
-    # The children of a split share their parent's segments, whose rows must count once.
-    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
-    while client.describe_collection(name)["num_shards"] == 3:
-        assert time.monotonic() < deadline, "no shard has split"
-        time.sleep(0.1)
-    model.check_reads()
-    client.compact(name)
-    model.write_rows(200)
-    model.check_reads()
+    check_across_rewrites(client, name, model.write_rows, model.check_reads)
 
     expression = f"TEXT_MATCH(title, '{WORDS[1]}')"
     client.delete(name, filter=expression)
@@ -233,16 +219,7 @@ def test_reads_agree_with_the_model_across_flushes_splits_and_copies(
         for key, row in model.rows.items()
         if WORDS[1].lower() not in split_terms(row["title"])
     }
-    cluster.run_command("seguectl", "snapshot", "create", name, "--collection", name)
-    cluster.run_command("seguectl", "snapshot", "restore", name, "--to", "restored")
-    model.check_reads("restored")
-    for suffix in ("parquet", "jsonl"):
-        path = str(tmp_path / f"rows.{suffix}")
-        cluster.run_command("seguectl", "export", path, "--collection", name)
-        cluster.run_command(
-            "seguectl", "import", path, "--collection", suffix, "--create"
-        )
-        model.check_reads(suffix)
+    check_across_copies(cluster, name, tmp_path, model.check_reads)
 
 
 def test_english_analyzer_and_range_search(client: MilvusClient, name: str) -> None:

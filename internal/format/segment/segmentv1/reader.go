@@ -122,14 +122,20 @@ func (r *reader) ReadColumnInto(_ segment.Scratch, fieldID uint32) (column.Colum
 }
 
 func (r *reader) ReadVectors(fieldID uint32) (column.Vectors, error) {
-	values, err := r.ReadVectorRange(fieldID, 0, r.rowCount)
+	data, err := r.readVectorBytes(fieldID, 0, r.rowCount)
 	if err != nil {
 		return column.Vectors{}, err
 	}
-	return column.NewVectors(values, r.layout.Find(fieldID).Width/4), nil
+	values := column.Column{Width: r.layout.Find(fieldID).Width, Data: data}
+	return column.WrapVectors(columnar.GetVectorEncoding(r.schema, fieldID), &values), nil
 }
 
 func (r *reader) ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float32, error) {
+	data, err := r.readVectorBytes(fieldID, firstRow, endRow)
+	return columnar.GetVectorEncoding(r.schema, fieldID).Decode(data, new([]float32)), err
+}
+
+func (r *reader) readVectorBytes(fieldID uint32, firstRow, endRow int) ([]byte, error) {
 	index, err := segment.FindColumnIndex(r.schema, r.layout, fieldID, true)
 	if err != nil {
 		return nil, err
@@ -148,8 +154,7 @@ func (r *reader) ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float3
 		r.checkedVectorHeaders.Store(index, true)
 	}
 	width := r.layout[index].Width
-	data, err := segment.ReadRange(r.objects[index], dataOffset+firstRow*width, (endRow-firstRow)*width)
-	return column.Cast[float32](data), err
+	return segment.ReadRange(r.objects[index], dataOffset+firstRow*width, (endRow-firstRow)*width)
 }
 
 func (r *reader) Verify() error {

@@ -48,6 +48,12 @@ func readWithParquetLibrary(t *testing.T, file *parquet.File, rows column.Batch)
 					vector = append(vector, value.Float())
 				}
 				rows[index].Append(column.Cast[byte](vector))
+			case values[0].Kind() == parquet.FixedLenByteArray:
+				var vector []byte
+				for _, value := range values {
+					vector = append(vector, value.Bytes()...)
+				}
+				rows[index].Append(vector)
 			default:
 				rows[index].Append(values[0].Bytes())
 			}
@@ -77,6 +83,17 @@ func TestAGeneralParquetReaderSeesTheRowsNamesAndMetadata(t *testing.T) {
 			value, _ := file.Lookup(key)
 			require.Equal(t, expected, value)
 		}
+	}
+}
+
+func TestAGeneralParquetReaderSeesSixteenBitVectors(t *testing.T) {
+	for _, dimension := range []int{1, 4, 201} {
+		schema := columnartest.NewSixteenBitSchema(dimension)
+		data, rows := newTestFile(t, schema, 77)
+		file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+		require.NoError(t, err)
+		decoded := readWithParquetLibrary(t, file, segment.NewBatch(schema))
+		require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(decoded))
 	}
 }
 

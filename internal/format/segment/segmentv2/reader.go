@@ -111,17 +111,18 @@ func (r *reader) ReadVectors(fieldID uint32) (column.Vectors, error) {
 	if err != nil {
 		return column.Vectors{}, err
 	}
-	vectors := column.Vectors{
-		Dimension: entry.width / 4,
-		PageShift: entry.pageShift,
-		Pages:     make([][]float32, len(entry.pages)),
-	}
+	vectors := column.NewPagedVectors(
+		columnar.GetVectorEncoding(r.schema, fieldID),
+		entry.width,
+		uint8(entry.pageShift),
+	)
+	vectors.Pages = make([][]byte, len(entry.pages))
 	for index, page := range entry.pages {
 		data, err := segment.ReadRange(r.object, page.offset, page.length)
 		if err != nil {
 			return column.Vectors{}, err
 		}
-		vectors.Pages[index] = column.Cast[float32](data)
+		vectors.Pages[index] = data
 	}
 	return vectors, nil
 }
@@ -135,6 +136,7 @@ func (r *reader) ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float3
 		return nil, err
 	}
 	var values []float32
+	encoding := columnar.GetVectorEncoding(r.schema, fieldID)
 	for row := firstRow; row < endRow; {
 		page := entry.pages[row>>entry.pageShift]
 		start := (row & (1<<entry.pageShift - 1)) * entry.width
@@ -143,9 +145,9 @@ func (r *reader) ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float3
 			return nil, err
 		}
 		if values == nil {
-			values = column.Cast[float32](data)
+			values = encoding.Decode(data, new([]float32))
 		} else {
-			values = append(values, column.Cast[float32](data)...)
+			values = encoding.AppendDecoded(values, data)
 		}
 		row += len(data) / entry.width
 	}

@@ -66,7 +66,7 @@ func writeFile(
 		var err error
 		if schema.IsVector(field) {
 			chunk.NumValues *= int64(field.GetDimension())
-			err = output.writeVectorPages(&entry, values, vectorPageBytes)
+			err = output.writeVectorPages(&entry, values, int(field.GetDimension()), vectorPageBytes)
 		} else {
 			err = output.writeScalarPage(&entry, values)
 		}
@@ -137,18 +137,32 @@ func buildSchemaElements(field *seguepb.Field, optional bool) []parquetformat.Sc
 		element.LogicalType.Value = &parquetformat.JsonType{}
 	case seguepb.DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR:
 		element.Type = thrift.New(parquetformat.ByteArray)
-	case seguepb.DataType_DATA_TYPE_FLOAT_VECTOR:
+	case schema.TypeVector, schema.TypeFloat16Vector, schema.TypeBFloat16Vector:
 		element.NumChildren, element.ConvertedType = thrift.New[int32](1), thrift.New(deprecated.List)
 		element.LogicalType.Value = &parquetformat.ListType{}
 		return []parquetformat.SchemaElement{
 			element,
 			{Name: "list", RepetitionType: thrift.New(parquetformat.Repeated), NumChildren: thrift.New[int32](1)},
-			{Name: "element", RepetitionType: required, Type: thrift.New(parquetformat.Float)},
+			buildComponentElement(schema.GetEncoding(field)),
 		}
 	default:
 		element.Type = thrift.New(parquetformat.Int64)
 	}
 	return []parquetformat.SchemaElement{element}
+}
+
+// buildComponentElement returns the leaf of a vector field. Parquet has no logical type for bfloat16.
+func buildComponentElement(encoding column.Encoding) parquetformat.SchemaElement {
+	element := parquetformat.SchemaElement{
+		Name: "element", RepetitionType: thrift.New(parquetformat.Required), Type: thrift.New(parquetformat.Float),
+	}
+	if encoding != column.Float32 {
+		element.Type, element.TypeLength = thrift.New(parquetformat.FixedLenByteArray), thrift.New[int32](2)
+	}
+	if encoding == column.Float16 {
+		element.LogicalType.Value = &parquetformat.Float16Type{}
+	}
+	return element
 }
 
 func (w *writer) writeScalarPage(entry *columnEntry, values *column.Column) error {
@@ -160,9 +174,9 @@ func (w *writer) writeScalarPage(entry *columnEntry, values *column.Column) erro
 	return nil
 }
 
-func (w *writer) writeVectorPages(entry *columnEntry, values *column.Column, vectorPageBytes int) error {
+func (w *writer) writeVectorPages(entry *columnEntry, values *column.Column, dimension, vectorPageBytes int) error {
 	entry.pageShift = uint(bits.Len(uint(max(vectorPageBytes/values.Width, 1))) - 1)
-	pageRowCount, dimension := 1<<entry.pageShift, values.Width/4
+	pageRowCount := 1 << entry.pageShift
 	var levels []byte
 	for firstRow := 0; firstRow < values.Len(); firstRow += pageRowCount {
 		rowCount := min(pageRowCount, values.Len()-firstRow)
