@@ -468,8 +468,11 @@ type Directory struct {
 	// Collection IDs are never reused.
 	LastCollectionId uint64               `protobuf:"varint,5,opt,name=last_collection_id,json=lastCollectionId,proto3" json:"last_collection_id,omitempty"`
 	Snapshots        map[string]*Snapshot `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The databases besides "default". The name of a collection or an alias in one starts with its name and a period.
+	Databases      map[string]*Database `protobuf:"bytes,30,rep,name=databases,proto3" json:"databases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LastDatabaseId uint64               `protobuf:"varint,31,opt,name=last_database_id,json=lastDatabaseId,proto3" json:"last_database_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -544,6 +547,82 @@ func (x *Directory) GetSnapshots() map[string]*Snapshot {
 	return nil
 }
 
+func (x *Directory) GetDatabases() map[string]*Database {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+func (x *Directory) GetLastDatabaseId() uint64 {
+	if x != nil {
+		return x.LastDatabaseId
+	}
+	return 0
+}
+
+type Database struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never reused. That of "default" is 1.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// As clients set them.
+	Properties    map[string]string `protobuf:"bytes,3,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Database) Reset() {
+	*x = Database{}
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Database) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Database) ProtoMessage() {}
+
+func (x *Database) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Database.ProtoReflect.Descriptor instead.
+func (*Database) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Database) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Database) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Database) GetProperties() map[string]string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
 type CollectionRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -563,7 +642,7 @@ type CollectionRecord struct {
 
 func (x *CollectionRecord) Reset() {
 	*x = CollectionRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +654,7 @@ func (x *CollectionRecord) String() string {
 func (*CollectionRecord) ProtoMessage() {}
 
 func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +667,7 @@ func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRecord.ProtoReflect.Descriptor instead.
 func (*CollectionRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectionRecord) GetHeader() *RecordHeader {
@@ -659,7 +738,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +750,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +763,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -724,7 +803,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +815,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +828,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileReference) GetKey() string {
@@ -807,7 +886,7 @@ type CodebookReference struct {
 
 func (x *CodebookReference) Reset() {
 	*x = CodebookReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +898,7 @@ func (x *CodebookReference) String() string {
 func (*CodebookReference) ProtoMessage() {}
 
 func (x *CodebookReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +911,7 @@ func (x *CodebookReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookReference.ProtoReflect.Descriptor instead.
 func (*CodebookReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CodebookReference) GetId() uint64 {
@@ -907,7 +986,7 @@ type IndexReference struct {
 
 func (x *IndexReference) Reset() {
 	*x = IndexReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +998,7 @@ func (x *IndexReference) String() string {
 func (*IndexReference) ProtoMessage() {}
 
 func (x *IndexReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1011,7 @@ func (x *IndexReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReference.ProtoReflect.Descriptor instead.
 func (*IndexReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexReference) GetFieldId() uint32 {
@@ -1000,7 +1079,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1091,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1104,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Segment) GetId() string {
@@ -1096,7 +1175,7 @@ type TombstoneFile struct {
 
 func (x *TombstoneFile) Reset() {
 	*x = TombstoneFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1187,7 @@ func (x *TombstoneFile) String() string {
 func (*TombstoneFile) ProtoMessage() {}
 
 func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1200,7 @@ func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneFile.ProtoReflect.Descriptor instead.
 func (*TombstoneFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TombstoneFile) GetFile() *FileReference {
@@ -1157,7 +1236,7 @@ type ShardContents struct {
 
 func (x *ShardContents) Reset() {
 	*x = ShardContents{}
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1248,7 @@ func (x *ShardContents) String() string {
 func (*ShardContents) ProtoMessage() {}
 
 func (x *ShardContents) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1261,7 @@ func (x *ShardContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardContents.ProtoReflect.Descriptor instead.
 func (*ShardContents) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardContents) GetSegments() []*Segment {
@@ -1218,7 +1297,7 @@ type RetiredFile struct {
 
 func (x *RetiredFile) Reset() {
 	*x = RetiredFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1309,7 @@ func (x *RetiredFile) String() string {
 func (*RetiredFile) ProtoMessage() {}
 
 func (x *RetiredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1322,7 @@ func (x *RetiredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredFile.ProtoReflect.Descriptor instead.
 func (*RetiredFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetiredFile) GetKey() string {
@@ -1284,7 +1363,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1375,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1388,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Manifest) GetHeader() *RecordHeader {
@@ -1369,7 +1448,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1460,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1473,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1450,7 +1529,7 @@ type NameHistory struct {
 
 func (x *NameHistory) Reset() {
 	*x = NameHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1541,7 @@ func (x *NameHistory) String() string {
 func (*NameHistory) ProtoMessage() {}
 
 func (x *NameHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1554,7 @@ func (x *NameHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameHistory.ProtoReflect.Descriptor instead.
 func (*NameHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NameHistory) GetHeader() *RecordHeader {
@@ -1504,7 +1583,7 @@ type NameRelease struct {
 
 func (x *NameRelease) Reset() {
 	*x = NameRelease{}
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1595,7 @@ func (x *NameRelease) String() string {
 func (*NameRelease) ProtoMessage() {}
 
 func (x *NameRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1608,7 @@ func (x *NameRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRelease.ProtoReflect.Descriptor instead.
 func (*NameRelease) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameRelease) GetName() string {
@@ -1557,7 +1636,7 @@ type CallHistory struct {
 
 func (x *CallHistory) Reset() {
 	*x = CallHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1648,7 @@ func (x *CallHistory) String() string {
 func (*CallHistory) ProtoMessage() {}
 
 func (x *CallHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1661,7 @@ func (x *CallHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallHistory.ProtoReflect.Descriptor instead.
 func (*CallHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CallHistory) GetHeader() *RecordHeader {
@@ -1611,7 +1690,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1702,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1715,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccessRecord) GetHeader() *RecordHeader {
@@ -1671,7 +1750,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1762,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1775,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *User) GetPasswordHash() []byte {
@@ -1722,7 +1801,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1813,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1826,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Role) GetGrants() []*Grant {
@@ -1761,15 +1840,17 @@ type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Milvus name of a privilege or of a built-in group.
 	Privilege string `protobuf:"bytes,1,opt,name=privilege,proto3" json:"privilege,omitempty"`
-	// A collection's own name, or "*".
-	Collection    string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	// A collection's own name within its database, or "*".
+	Collection string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	// A name, "*", or empty for "default".
+	Database      string `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1862,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1875,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Grant) GetPrivilege() string {
@@ -1807,6 +1888,13 @@ func (x *Grant) GetPrivilege() string {
 func (x *Grant) GetCollection() string {
 	if x != nil {
 		return x.Collection
+	}
+	return ""
+}
+
+func (x *Grant) GetDatabase() string {
+	if x != nil {
+		return x.Database
 	}
 	return ""
 }
@@ -1830,7 +1918,7 @@ type RecordedCall struct {
 
 func (x *RecordedCall) Reset() {
 	*x = RecordedCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1930,7 @@ func (x *RecordedCall) String() string {
 func (*RecordedCall) ProtoMessage() {}
 
 func (x *RecordedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1943,7 @@ func (x *RecordedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
 func (*RecordedCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordedCall) GetId() uint64 {
@@ -1912,7 +2000,7 @@ type LogOwners struct {
 
 func (x *LogOwners) Reset() {
 	*x = LogOwners{}
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2012,7 @@ func (x *LogOwners) String() string {
 func (*LogOwners) ProtoMessage() {}
 
 func (x *LogOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2025,7 @@ func (x *LogOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
 func (*LogOwners) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogOwners) GetHeader() *RecordHeader {
@@ -1965,7 +2053,7 @@ type LogOwner struct {
 
 func (x *LogOwner) Reset() {
 	*x = LogOwner{}
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2065,7 @@ func (x *LogOwner) String() string {
 func (*LogOwner) ProtoMessage() {}
 
 func (x *LogOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2078,7 @@ func (x *LogOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
 func (*LogOwner) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogOwner) GetNodeId() string {
@@ -2018,7 +2106,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2118,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2131,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -2097,14 +2185,16 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrejected_by\x18\x03 \x01(\tR\n" +
 	"rejectedBy\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xa4\x04\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xdc\x05\n" +
 	"\tDirectory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12C\n" +
 	"\vcollections\x18\x02 \x03(\v2!.segue.Directory.CollectionsEntryR\vcollections\x127\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1d.segue.Directory.AliasesEntryR\aaliases\x124\n" +
 	"\x16dropped_collection_ids\x18\x04 \x03(\x04R\x14droppedCollectionIds\x12,\n" +
 	"\x12last_collection_id\x18\x05 \x01(\x04R\x10lastCollectionId\x12=\n" +
-	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x1a>\n" +
+	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x12=\n" +
+	"\tdatabases\x18\x1e \x03(\v2\x1f.segue.Directory.DatabasesEntryR\tdatabases\x12(\n" +
+	"\x10last_database_id\x18\x1f \x01(\x04R\x0elastDatabaseId\x1a>\n" +
 	"\x10CollectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
@@ -2113,7 +2203,19 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\"\xa9\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\x1aM\n" +
+	"\x0eDatabasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\bDatabase\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12?\n" +
+	"\n" +
+	"properties\x18\x03 \x03(\v2\x1f.segue.Database.PropertiesEntryR\n" +
+	"properties\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x03\n" +
 	"\x10CollectionRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
@@ -2227,12 +2329,13 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\rpassword_hash\x18\x01 \x01(\fR\fpasswordHash\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\",\n" +
 	"\x04Role\x12$\n" +
-	"\x06grants\x18\x01 \x03(\v2\f.segue.GrantR\x06grants\"E\n" +
+	"\x06grants\x18\x01 \x03(\v2\f.segue.GrantR\x06grants\"a\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprivilege\x18\x01 \x01(\tR\tprivilege\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x02 \x01(\tR\n" +
-	"collection\"\xd2\x01\n" +
+	"collection\x12\x1a\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase\"\xd2\x01\n" +
 	"\fRecordedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12#\n" +
@@ -2273,7 +2376,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -2282,39 +2385,42 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*ConversionOrder)(nil),   // 4: segue.ConversionOrder
 	(*EtcdClaim)(nil),         // 5: segue.EtcdClaim
 	(*Directory)(nil),         // 6: segue.Directory
-	(*CollectionRecord)(nil),  // 7: segue.CollectionRecord
-	(*Shard)(nil),             // 8: segue.Shard
-	(*FileReference)(nil),     // 9: segue.FileReference
-	(*CodebookReference)(nil), // 10: segue.CodebookReference
-	(*IndexReference)(nil),    // 11: segue.IndexReference
-	(*Segment)(nil),           // 12: segue.Segment
-	(*TombstoneFile)(nil),     // 13: segue.TombstoneFile
-	(*ShardContents)(nil),     // 14: segue.ShardContents
-	(*RetiredFile)(nil),       // 15: segue.RetiredFile
-	(*Manifest)(nil),          // 16: segue.Manifest
-	(*Snapshot)(nil),          // 17: segue.Snapshot
-	(*NameHistory)(nil),       // 18: segue.NameHistory
-	(*NameRelease)(nil),       // 19: segue.NameRelease
-	(*CallHistory)(nil),       // 20: segue.CallHistory
-	(*AccessRecord)(nil),      // 21: segue.AccessRecord
-	(*User)(nil),              // 22: segue.User
-	(*Role)(nil),              // 23: segue.Role
-	(*Grant)(nil),             // 24: segue.Grant
-	(*RecordedCall)(nil),      // 25: segue.RecordedCall
-	(*LogOwners)(nil),         // 26: segue.LogOwners
-	(*LogOwner)(nil),          // 27: segue.LogOwner
-	(*CounterRecord)(nil),     // 28: segue.CounterRecord
-	nil,                       // 29: segue.Directory.CollectionsEntry
-	nil,                       // 30: segue.Directory.AliasesEntry
-	nil,                       // 31: segue.Directory.SnapshotsEntry
-	nil,                       // 32: segue.CollectionRecord.AttributesEntry
-	nil,                       // 33: segue.Manifest.SnapshotsEntry
-	nil,                       // 34: segue.AccessRecord.UsersEntry
-	nil,                       // 35: segue.AccessRecord.RolesEntry
-	nil,                       // 36: segue.LogOwners.OwnersEntry
-	(*Schema)(nil),            // 37: segue.Schema
-	(*HashRange)(nil),         // 38: segue.HashRange
-	(Metric)(0),               // 39: segue.Metric
+	(*Database)(nil),          // 7: segue.Database
+	(*CollectionRecord)(nil),  // 8: segue.CollectionRecord
+	(*Shard)(nil),             // 9: segue.Shard
+	(*FileReference)(nil),     // 10: segue.FileReference
+	(*CodebookReference)(nil), // 11: segue.CodebookReference
+	(*IndexReference)(nil),    // 12: segue.IndexReference
+	(*Segment)(nil),           // 13: segue.Segment
+	(*TombstoneFile)(nil),     // 14: segue.TombstoneFile
+	(*ShardContents)(nil),     // 15: segue.ShardContents
+	(*RetiredFile)(nil),       // 16: segue.RetiredFile
+	(*Manifest)(nil),          // 17: segue.Manifest
+	(*Snapshot)(nil),          // 18: segue.Snapshot
+	(*NameHistory)(nil),       // 19: segue.NameHistory
+	(*NameRelease)(nil),       // 20: segue.NameRelease
+	(*CallHistory)(nil),       // 21: segue.CallHistory
+	(*AccessRecord)(nil),      // 22: segue.AccessRecord
+	(*User)(nil),              // 23: segue.User
+	(*Role)(nil),              // 24: segue.Role
+	(*Grant)(nil),             // 25: segue.Grant
+	(*RecordedCall)(nil),      // 26: segue.RecordedCall
+	(*LogOwners)(nil),         // 27: segue.LogOwners
+	(*LogOwner)(nil),          // 28: segue.LogOwner
+	(*CounterRecord)(nil),     // 29: segue.CounterRecord
+	nil,                       // 30: segue.Directory.CollectionsEntry
+	nil,                       // 31: segue.Directory.AliasesEntry
+	nil,                       // 32: segue.Directory.SnapshotsEntry
+	nil,                       // 33: segue.Directory.DatabasesEntry
+	nil,                       // 34: segue.Database.PropertiesEntry
+	nil,                       // 35: segue.CollectionRecord.AttributesEntry
+	nil,                       // 36: segue.Manifest.SnapshotsEntry
+	nil,                       // 37: segue.AccessRecord.UsersEntry
+	nil,                       // 38: segue.AccessRecord.RolesEntry
+	nil,                       // 39: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 40: segue.Schema
+	(*HashRange)(nil),         // 41: segue.HashRange
+	(Metric)(0),               // 42: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -2323,51 +2429,54 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	5,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	4,  // 4: segue.ClusterRecord.conversion_order:type_name -> segue.ConversionOrder
 	1,  // 5: segue.Directory.header:type_name -> segue.RecordHeader
-	29, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	30, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	31, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	1,  // 9: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	37, // 10: segue.CollectionRecord.schema:type_name -> segue.Schema
-	8,  // 11: segue.CollectionRecord.shards:type_name -> segue.Shard
-	10, // 12: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	32, // 13: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	38, // 14: segue.Shard.range:type_name -> segue.HashRange
-	39, // 15: segue.CodebookReference.metric:type_name -> segue.Metric
-	9,  // 16: segue.CodebookReference.file:type_name -> segue.FileReference
-	9,  // 17: segue.IndexReference.file:type_name -> segue.FileReference
-	9,  // 18: segue.Segment.files:type_name -> segue.FileReference
-	11, // 19: segue.Segment.indexes:type_name -> segue.IndexReference
-	38, // 20: segue.Segment.range:type_name -> segue.HashRange
-	9,  // 21: segue.TombstoneFile.file:type_name -> segue.FileReference
-	12, // 22: segue.ShardContents.segments:type_name -> segue.Segment
-	13, // 23: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
-	1,  // 24: segue.Manifest.header:type_name -> segue.RecordHeader
-	14, // 25: segue.Manifest.contents:type_name -> segue.ShardContents
-	33, // 26: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
-	15, // 27: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	7,  // 28: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 29: segue.NameHistory.header:type_name -> segue.RecordHeader
-	19, // 30: segue.NameHistory.releases:type_name -> segue.NameRelease
-	7,  // 31: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 32: segue.CallHistory.header:type_name -> segue.RecordHeader
-	25, // 33: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 34: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	34, // 35: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	35, // 36: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	24, // 37: segue.Role.grants:type_name -> segue.Grant
-	1,  // 38: segue.LogOwners.header:type_name -> segue.RecordHeader
-	36, // 39: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 40: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	17, // 41: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	14, // 42: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	22, // 43: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	23, // 44: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	27, // 45: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	31, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	32, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	33, // 9: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
+	34, // 10: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
+	1,  // 11: segue.CollectionRecord.header:type_name -> segue.RecordHeader
+	40, // 12: segue.CollectionRecord.schema:type_name -> segue.Schema
+	9,  // 13: segue.CollectionRecord.shards:type_name -> segue.Shard
+	11, // 14: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
+	35, // 15: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	41, // 16: segue.Shard.range:type_name -> segue.HashRange
+	42, // 17: segue.CodebookReference.metric:type_name -> segue.Metric
+	10, // 18: segue.CodebookReference.file:type_name -> segue.FileReference
+	10, // 19: segue.IndexReference.file:type_name -> segue.FileReference
+	10, // 20: segue.Segment.files:type_name -> segue.FileReference
+	12, // 21: segue.Segment.indexes:type_name -> segue.IndexReference
+	41, // 22: segue.Segment.range:type_name -> segue.HashRange
+	10, // 23: segue.TombstoneFile.file:type_name -> segue.FileReference
+	13, // 24: segue.ShardContents.segments:type_name -> segue.Segment
+	14, // 25: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
+	1,  // 26: segue.Manifest.header:type_name -> segue.RecordHeader
+	15, // 27: segue.Manifest.contents:type_name -> segue.ShardContents
+	36, // 28: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	16, // 29: segue.Manifest.retired_files:type_name -> segue.RetiredFile
+	8,  // 30: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 31: segue.NameHistory.header:type_name -> segue.RecordHeader
+	20, // 32: segue.NameHistory.releases:type_name -> segue.NameRelease
+	8,  // 33: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 34: segue.CallHistory.header:type_name -> segue.RecordHeader
+	26, // 35: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 36: segue.AccessRecord.header:type_name -> segue.RecordHeader
+	37, // 37: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	38, // 38: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	25, // 39: segue.Role.grants:type_name -> segue.Grant
+	1,  // 40: segue.LogOwners.header:type_name -> segue.RecordHeader
+	39, // 41: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 42: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	18, // 43: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 44: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	15, // 45: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	23, // 46: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	24, // 47: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	28, // 48: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -2382,7 +2491,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

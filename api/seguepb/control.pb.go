@@ -72,6 +72,55 @@ func (FilterStructure) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
 }
 
+type DatabaseChange int32
+
+const (
+	DatabaseChange_DATABASE_CHANGE_ALTER  DatabaseChange = 0
+	DatabaseChange_DATABASE_CHANGE_CREATE DatabaseChange = 1
+	DatabaseChange_DATABASE_CHANGE_DROP   DatabaseChange = 2
+)
+
+// Enum value maps for DatabaseChange.
+var (
+	DatabaseChange_name = map[int32]string{
+		0: "DATABASE_CHANGE_ALTER",
+		1: "DATABASE_CHANGE_CREATE",
+		2: "DATABASE_CHANGE_DROP",
+	}
+	DatabaseChange_value = map[string]int32{
+		"DATABASE_CHANGE_ALTER":  0,
+		"DATABASE_CHANGE_CREATE": 1,
+		"DATABASE_CHANGE_DROP":   2,
+	}
+)
+
+func (x DatabaseChange) Enum() *DatabaseChange {
+	p := new(DatabaseChange)
+	*p = x
+	return p
+}
+
+func (x DatabaseChange) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DatabaseChange) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_control_proto_enumTypes[1].Descriptor()
+}
+
+func (DatabaseChange) Type() protoreflect.EnumType {
+	return &file_seguepb_control_proto_enumTypes[1]
+}
+
+func (x DatabaseChange) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DatabaseChange.Descriptor instead.
+func (DatabaseChange) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
+}
+
 type VersionRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Min           uint32                 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
@@ -1177,7 +1226,8 @@ type Routing struct {
 	// Set only within a proxy: by collection ID, the last time at which the collection may have lost a name or an alias.
 	NameLossUnixMs map[uint64]int64 `protobuf:"bytes,4,rep,name=name_loss_unix_ms,json=nameLossUnixMs,proto3" json:"name_loss_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The feature.Set that all proxies have.
-	ProxyFeatures uint64 `protobuf:"varint,30,opt,name=proxy_features,json=proxyFeatures,proto3" json:"proxy_features,omitempty"`
+	ProxyFeatures uint64               `protobuf:"varint,30,opt,name=proxy_features,json=proxyFeatures,proto3" json:"proxy_features,omitempty"`
+	Databases     map[string]*Database `protobuf:"bytes,35,rep,name=databases,proto3" json:"databases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1297,13 @@ func (x *Routing) GetProxyFeatures() uint64 {
 	return 0
 }
 
+func (x *Routing) GetDatabases() map[string]*Database {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
 type CollectionRoute struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1262,7 +1319,9 @@ type CollectionRoute struct {
 	// A shard's compaction is far behind or its replicas lag, so proxies that have a leader refuse all writes.
 	Overloaded bool `protobuf:"varint,25,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// Set only within a proxy: the alias by which a client has named the collection.
-	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	// Set only within a proxy: the database whose name starts name, or empty for "default".
+	Database      string `protobuf:"bytes,35,opt,name=database,proto3" json:"database,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1408,13 @@ func (x *CollectionRoute) GetOverloaded() bool {
 func (x *CollectionRoute) GetAlias() string {
 	if x != nil {
 		return x.Alias
+	}
+	return ""
+}
+
+func (x *CollectionRoute) GetDatabase() string {
+	if x != nil {
+		return x.Database
 	}
 	return ""
 }
@@ -1766,6 +1832,74 @@ func (x *SetAliasRequest) GetAlterOnly() bool {
 	return false
 }
 
+type ChangeDatabaseRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Change            DatabaseChange         `protobuf:"varint,2,opt,name=change,proto3,enum=segue.DatabaseChange" json:"change,omitempty"`
+	Properties        map[string]string      `protobuf:"bytes,3,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemovedProperties []string               `protobuf:"bytes,4,rep,name=removed_properties,json=removedProperties,proto3" json:"removed_properties,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChangeDatabaseRequest) Reset() {
+	*x = ChangeDatabaseRequest{}
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeDatabaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeDatabaseRequest) ProtoMessage() {}
+
+func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
+func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeDatabaseRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeDatabaseRequest) GetChange() DatabaseChange {
+	if x != nil {
+		return x.Change
+	}
+	return DatabaseChange_DATABASE_CHANGE_ALTER
+}
+
+func (x *ChangeDatabaseRequest) GetProperties() map[string]string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *ChangeDatabaseRequest) GetRemovedProperties() []string {
+	if x != nil {
+		return x.RemovedProperties
+	}
+	return nil
+}
+
 // Returned after every connected proxy has applied the change.
 type CatalogChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1776,7 +1910,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1922,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1935,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -1821,7 +1955,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1967,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1980,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -1864,7 +1998,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2010,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2023,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 type CollectionRequest struct {
@@ -1901,7 +2035,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2047,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2060,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -1949,7 +2083,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2095,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2108,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2020,7 +2154,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2166,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2179,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2122,7 +2256,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2268,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2281,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2196,7 +2330,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2342,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2355,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2246,7 +2380,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2392,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2405,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -2315,7 +2449,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2461,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2474,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2377,7 +2511,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2523,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2536,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2567,19 +2701,23 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x03(\v2\x0f.segue.PathStepR\x04path\x12\x1f\n" +
 	"\vis_elements\x18\x04 \x01(\bR\n" +
 	"isElements\x12.\n" +
-	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\x9e\x03\n" +
+	"\x13expiry_unix_seconds\x18\x05 \x01(\x03R\x11expiryUnixSeconds\"\xaa\x04\n" +
 	"\aRouting\x12-\n" +
 	"\x12directory_revision\x18\x01 \x01(\x04R\x11directoryRevision\x128\n" +
 	"\vcollections\x18\x02 \x03(\v2\x16.segue.CollectionRouteR\vcollections\x125\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1b.segue.Routing.AliasesEntryR\aaliases\x12M\n" +
 	"\x11name_loss_unix_ms\x18\x04 \x03(\v2\".segue.Routing.NameLossUnixMsEntryR\x0enameLossUnixMs\x12%\n" +
-	"\x0eproxy_features\x18\x1e \x01(\x04R\rproxyFeatures\x1a:\n" +
+	"\x0eproxy_features\x18\x1e \x01(\x04R\rproxyFeatures\x12;\n" +
+	"\tdatabases\x18# \x03(\v2\x1d.segue.Routing.DatabasesEntryR\tdatabases\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13NameLossUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
+	"\x0eDatabasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xc6\x02\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -2592,7 +2730,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x19 \x01(\bR\n" +
 	"overloaded\x12\x14\n" +
-	"\x05alias\x18\x06 \x01(\tR\x05alias\"Y\n" +
+	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x1a\n" +
+	"\bdatabase\x18# \x01(\tR\bdatabase\"Y\n" +
 	"\n" +
 	"ShardRoute\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12-\n" +
@@ -2637,7 +2776,17 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vcreate_only\x18\x03 \x01(\bR\n" +
 	"createOnly\x12\x1d\n" +
 	"\n" +
-	"alter_only\x18\x04 \x01(\bR\talterOnly\"4\n" +
+	"alter_only\x18\x04 \x01(\bR\talterOnly\"\x96\x02\n" +
+	"\x15ChangeDatabaseRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x06change\x18\x02 \x01(\x0e2\x15.segue.DatabaseChangeR\x06change\x12L\n" +
+	"\n" +
+	"properties\x18\x03 \x03(\v2,.segue.ChangeDatabaseRequest.PropertiesEntryR\n" +
+	"properties\x12-\n" +
+	"\x12removed_properties\x18\x04 \x03(\tR\x11removedProperties\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\rCatalogChange\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\")\n" +
 	"\x0eDeliveryNotice\x12\x17\n" +
@@ -2698,14 +2847,19 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fFilterStructure\x12 \n" +
 	"\x1cFILTER_STRUCTURE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dFILTER_STRUCTURE_SCALAR_INDEX\x10\x01\x12\"\n" +
-	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x022\xad\x05\n" +
+	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x02*a\n" +
+	"\x0eDatabaseChange\x12\x19\n" +
+	"\x15DATABASE_CHANGE_ALTER\x10\x00\x12\x1a\n" +
+	"\x16DATABASE_CHANGE_CREATE\x10\x01\x12\x18\n" +
+	"\x14DATABASE_CHANGE_DROP\x10\x022\xf3\x05\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
 	"\x10CreateCollection\x12\x1e.segue.CreateCollectionRequest\x1a\x14.segue.CatalogChange\x12F\n" +
 	"\x0fAlterCollection\x12\x1d.segue.AlterCollectionRequest\x1a\x14.segue.CatalogChange\x12D\n" +
 	"\x0eDropCollection\x12\x1c.segue.DropCollectionRequest\x1a\x14.segue.CatalogChange\x128\n" +
-	"\bSetAlias\x12\x16.segue.SetAliasRequest\x1a\x14.segue.CatalogChange\x12E\n" +
+	"\bSetAlias\x12\x16.segue.SetAliasRequest\x1a\x14.segue.CatalogChange\x12D\n" +
+	"\x0eChangeDatabase\x12\x1c.segue.ChangeDatabaseRequest\x1a\x14.segue.CatalogChange\x12E\n" +
 	"\x0fConfirmDelivery\x12\x15.segue.DeliveryNotice\x1a\x1b.segue.DeliveryConfirmation\x12C\n" +
 	"\x0fFlushCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12E\n" +
 	"\x11CompactCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12F\n" +
@@ -2723,134 +2877,145 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 	return file_seguepb_control_proto_rawDescData
 }
 
-var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
-	(*VersionRange)(nil),            // 1: segue.VersionRange
-	(*NodeRegistration)(nil),        // 2: segue.NodeRegistration
-	(*NodeReport)(nil),              // 3: segue.NodeReport
-	(*RequestCounts)(nil),           // 4: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 5: segue.ReplicaReport
-	(*NodeDirective)(nil),           // 6: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 7: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 8: segue.FilterUses
-	(*FilterUse)(nil),               // 9: segue.FilterUse
-	(*Routing)(nil),                 // 10: segue.Routing
-	(*CollectionRoute)(nil),         // 11: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 12: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 13: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 14: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 15: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 16: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 17: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 18: segue.SetAliasRequest
-	(*CatalogChange)(nil),           // 19: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 20: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 21: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 22: segue.CollectionRequest
-	(*CollectionState)(nil),         // 23: segue.CollectionState
-	(*Assignment)(nil),              // 24: segue.Assignment
-	(*BucketProgress)(nil),          // 25: segue.BucketProgress
-	(*GraceTimes)(nil),              // 26: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 27: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 28: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 29: segue.DrainRecord
-	nil,                             // 30: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 31: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 32: segue.NodeReport.FilterUsesEntry
-	nil,                             // 33: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 34: segue.Routing.AliasesEntry
-	nil,                             // 35: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 36: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 37: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 38: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 39: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 40: segue.GraceTimes.CollectionsEntry
-	nil,                             // 41: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 42: segue.LogReport
-	(*RecallAudit)(nil),             // 43: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 44: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 45: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 46: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 47: segue.CollectionRecord
-	(*Manifest)(nil),                // 48: segue.Manifest
-	(*PathStep)(nil),                // 49: segue.PathStep
-	(*Schema)(nil),                  // 50: segue.Schema
-	(*Segment)(nil),                 // 51: segue.Segment
-	(*Shard)(nil),                   // 52: segue.Shard
-	(Metric)(0),                     // 53: segue.Metric
+	(DatabaseChange)(0),             // 1: segue.DatabaseChange
+	(*VersionRange)(nil),            // 2: segue.VersionRange
+	(*NodeRegistration)(nil),        // 3: segue.NodeRegistration
+	(*NodeReport)(nil),              // 4: segue.NodeReport
+	(*RequestCounts)(nil),           // 5: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 6: segue.ReplicaReport
+	(*NodeDirective)(nil),           // 7: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 8: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 9: segue.FilterUses
+	(*FilterUse)(nil),               // 10: segue.FilterUse
+	(*Routing)(nil),                 // 11: segue.Routing
+	(*CollectionRoute)(nil),         // 12: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 13: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 14: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 15: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 16: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 17: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 18: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 19: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 20: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 21: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 22: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 23: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 24: segue.CollectionRequest
+	(*CollectionState)(nil),         // 25: segue.CollectionState
+	(*Assignment)(nil),              // 26: segue.Assignment
+	(*BucketProgress)(nil),          // 27: segue.BucketProgress
+	(*GraceTimes)(nil),              // 28: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 29: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 30: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 31: segue.DrainRecord
+	nil,                             // 32: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 33: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 34: segue.NodeReport.FilterUsesEntry
+	nil,                             // 35: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 36: segue.Routing.AliasesEntry
+	nil,                             // 37: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 38: segue.Routing.DatabasesEntry
+	nil,                             // 39: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 40: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 41: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 42: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 43: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 44: segue.GraceTimes.CollectionsEntry
+	nil,                             // 45: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 46: segue.LogReport
+	(*RecallAudit)(nil),             // 47: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 48: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 49: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 50: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 51: segue.CollectionRecord
+	(*Manifest)(nil),                // 52: segue.Manifest
+	(*PathStep)(nil),                // 53: segue.PathStep
+	(*Schema)(nil),                  // 54: segue.Schema
+	(*Segment)(nil),                 // 55: segue.Segment
+	(*Shard)(nil),                   // 56: segue.Shard
+	(*Database)(nil),                // 57: segue.Database
+	(Metric)(0),                     // 58: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	30, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	31, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
-	2,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	5,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	42, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	32, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	28, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	43, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	44, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	4,  // 9: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	33, // 10: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	45, // 11: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	46, // 12: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	7,  // 13: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	10, // 14: segue.NodeDirective.routing:type_name -> segue.Routing
-	44, // 15: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	47, // 16: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	48, // 17: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	8,  // 18: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	9,  // 19: segue.FilterUses.uses:type_name -> segue.FilterUse
+	32, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	33, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	3,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
+	6,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	46, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	34, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	30, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	47, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	48, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	5,  // 9: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	35, // 10: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	49, // 11: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	50, // 12: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	8,  // 13: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	11, // 14: segue.NodeDirective.routing:type_name -> segue.Routing
+	48, // 15: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	51, // 16: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	52, // 17: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	9,  // 18: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	10, // 19: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 20: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	49, // 21: segue.FilterUse.path:type_name -> segue.PathStep
-	11, // 22: segue.Routing.collections:type_name -> segue.CollectionRoute
-	34, // 23: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	35, // 24: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	47, // 25: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	12, // 26: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	50, // 27: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	36, // 28: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	37, // 29: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	38, // 30: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	51, // 31: segue.CollectionState.segments:type_name -> segue.Segment
-	28, // 32: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	29, // 33: segue.Assignment.drains:type_name -> segue.DrainRecord
-	39, // 34: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	40, // 35: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	41, // 36: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	52, // 37: segue.ShardAssignment.shard:type_name -> segue.Shard
-	2,  // 38: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	1,  // 39: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	1,  // 40: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	8,  // 41: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	53, // 42: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	27, // 43: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	3,  // 44: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	13, // 45: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	15, // 46: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	16, // 47: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	17, // 48: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	18, // 49: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	20, // 50: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	22, // 51: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	22, // 52: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	22, // 53: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	6,  // 54: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	14, // 55: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	19, // 56: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	19, // 57: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	19, // 58: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	19, // 59: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	21, // 60: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	23, // 61: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	23, // 62: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	23, // 63: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	54, // [54:64] is the sub-list for method output_type
-	44, // [44:54] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	53, // 21: segue.FilterUse.path:type_name -> segue.PathStep
+	12, // 22: segue.Routing.collections:type_name -> segue.CollectionRoute
+	36, // 23: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	37, // 24: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	38, // 25: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	51, // 26: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	13, // 27: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	54, // 28: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	39, // 29: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	40, // 30: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	41, // 31: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	1,  // 32: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	42, // 33: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	55, // 34: segue.CollectionState.segments:type_name -> segue.Segment
+	30, // 35: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	31, // 36: segue.Assignment.drains:type_name -> segue.DrainRecord
+	43, // 37: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	44, // 38: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	45, // 39: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	56, // 40: segue.ShardAssignment.shard:type_name -> segue.Shard
+	3,  // 41: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	2,  // 42: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	2,  // 43: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	9,  // 44: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	57, // 45: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	58, // 46: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	29, // 47: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	4,  // 48: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	14, // 49: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	16, // 50: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	17, // 51: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	18, // 52: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	19, // 53: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	20, // 54: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	22, // 55: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	24, // 56: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	24, // 57: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	24, // 58: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	7,  // 59: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	15, // 60: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	21, // 61: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	21, // 62: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	21, // 63: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	21, // 64: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	21, // 65: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	23, // 66: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	25, // 67: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	25, // 68: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	25, // 69: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	59, // [59:70] is the sub-list for method output_type
+	48, // [48:59] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -2865,14 +3030,14 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   41,
+			NumEnums:      2,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Coordinator_AlterCollection_FullMethodName    = "/segue.Coordinator/AlterCollection"
 	Coordinator_DropCollection_FullMethodName     = "/segue.Coordinator/DropCollection"
 	Coordinator_SetAlias_FullMethodName           = "/segue.Coordinator/SetAlias"
+	Coordinator_ChangeDatabase_FullMethodName     = "/segue.Coordinator/ChangeDatabase"
 	Coordinator_ConfirmDelivery_FullMethodName    = "/segue.Coordinator/ConfirmDelivery"
 	Coordinator_FlushCollection_FullMethodName    = "/segue.Coordinator/FlushCollection"
 	Coordinator_CompactCollection_FullMethodName  = "/segue.Coordinator/CompactCollection"
@@ -46,6 +47,7 @@ type CoordinatorClient interface {
 	AlterCollection(ctx context.Context, in *AlterCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*CatalogChange, error)
+	ChangeDatabase(ctx context.Context, in *ChangeDatabaseRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	// Removes a call from the CallHistory, and returns when that is stored.
 	ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
@@ -126,6 +128,16 @@ func (c *coordinatorClient) SetAlias(ctx context.Context, in *SetAliasRequest, o
 	return out, nil
 }
 
+func (c *coordinatorClient) ChangeDatabase(ctx context.Context, in *ChangeDatabaseRequest, opts ...grpc.CallOption) (*CatalogChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogChange)
+	err := c.cc.Invoke(ctx, Coordinator_ChangeDatabase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeliveryConfirmation)
@@ -181,6 +193,7 @@ type CoordinatorServer interface {
 	AlterCollection(context.Context, *AlterCollectionRequest) (*CatalogChange, error)
 	DropCollection(context.Context, *DropCollectionRequest) (*CatalogChange, error)
 	SetAlias(context.Context, *SetAliasRequest) (*CatalogChange, error)
+	ChangeDatabase(context.Context, *ChangeDatabaseRequest) (*CatalogChange, error)
 	// Removes a call from the CallHistory, and returns when that is stored.
 	ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
@@ -215,6 +228,9 @@ func (UnimplementedCoordinatorServer) DropCollection(context.Context, *DropColle
 }
 func (UnimplementedCoordinatorServer) SetAlias(context.Context, *SetAliasRequest) (*CatalogChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAlias not implemented")
+}
+func (UnimplementedCoordinatorServer) ChangeDatabase(context.Context, *ChangeDatabaseRequest) (*CatalogChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeDatabase not implemented")
 }
 func (UnimplementedCoordinatorServer) ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDelivery not implemented")
@@ -346,6 +362,24 @@ func _Coordinator_SetAlias_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ChangeDatabase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeDatabaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ChangeDatabase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ChangeDatabase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ChangeDatabase(ctx, req.(*ChangeDatabaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ConfirmDelivery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeliveryNotice)
 	if err := dec(in); err != nil {
@@ -444,6 +478,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetAlias",
 			Handler:    _Coordinator_SetAlias_Handler,
+		},
+		{
+			MethodName: "ChangeDatabase",
+			Handler:    _Coordinator_ChangeDatabase_Handler,
 		},
 		{
 			MethodName: "ConfirmDelivery",

@@ -79,7 +79,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 	} else if routing != nil {
 		delta.Routing = &seguepb.Routing{
 			DirectoryRevision: routing.GetDirectoryRevision(), Aliases: routing.GetAliases(),
-			ProxyFeatures: routing.GetProxyFeatures(),
+			ProxyFeatures: routing.GetProxyFeatures(), Databases: routing.GetDatabases(),
 		}
 		routes := indexRoutes(previous.GetRouting())
 		for _, route := range routing.GetCollections() {

@@ -125,6 +125,7 @@ func (b *imageBuilder) addDirectory(source *seguepb.Directory, snapshots map[uin
 	directory := &seguepb.Directory{
 		Header: b.newHeader(), LastCollectionId: source.GetLastCollectionId(),
 		Collections: maps.Clone(source.GetCollections()), Aliases: maps.Clone(source.GetAliases()),
+		Databases: source.GetDatabases(), LastDatabaseId: source.GetLastDatabaseId(),
 	}
 	maps.DeleteFunc(directory.Collections, func(name string, id uint64) bool {
 		return snapshots[id] == nil || catalog.IsReservedName(name)

@@ -15,6 +15,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -147,6 +148,25 @@ type collection struct {
 
 func (c *collection) getMetric(fieldName string) string {
 	return c.description.GetStatus().GetExtraInfo()[milvusapi.MetricInfoPrefix+fieldName]
+}
+
+// selectDatabase returns the context and the local name for the calls on the collection DATABASE.NAME, or NAME.
+func (c *client) selectDatabase(ctx context.Context, name string) (_ context.Context, localName string, err error) {
+	database, localName, isQualified := strings.Cut(name, ".")
+	if !isQualified {
+		return ctx, name, nil
+	}
+	// An earlier release could give a collection of the default database a name with a period.
+	response, err := callWithRetry(
+		ctx,
+		c,
+		c.service.HasCollection,
+		&milvuspb.HasCollectionRequest{CollectionName: name},
+	)
+	if response.GetValue() || err != nil && !isRefusal(err, milvusapi.ErrInvalid) {
+		return ctx, name, err
+	}
+	return metadata.AppendToOutgoingContext(ctx, milvusapi.DatabaseHeader, database), localName, nil
 }
 
 func (c *client) describeCollection(ctx context.Context, name string) (*collection, error) {

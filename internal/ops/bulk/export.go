@@ -64,6 +64,9 @@ func Export(
 		}
 	}
 	c := newClient(service, options.RetryTimeout, options.Observer)
+	if ctx, options.Collection, err = c.selectDatabase(ctx, options.Collection); err != nil {
+		return 0, err
+	}
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
 		return 0, err

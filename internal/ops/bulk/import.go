@@ -144,6 +144,9 @@ func Import(
 		options.isNameFound[name] = &atomic.Bool{}
 	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
+	if ctx, options.Collection, err = i.client.selectDatabase(ctx, options.Collection); err != nil {
+		return 0, err
+	}
 	i.inspectedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
 	i.columnPaths, i.scalarPaths, options.csvTypes = map[string][]string{}, map[string]bool{}, map[string]*csvColumnType{}
 	i.remote = &remoteFiles{options.OpenBucket, map[string]objstore.Store{}, map[string]int64{}}

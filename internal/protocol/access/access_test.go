@@ -51,7 +51,7 @@ func (f fixture) checkCall(guard *Guard, credential string, privilege Privilege,
 	if err != nil {
 		return err
 	}
-	return CheckCollection(ctx, collection)
+	return CheckScope(ctx, Scope{Collection: collection})
 }
 
 func (f fixture) setGrant(privilege, collection string, isGranted bool) error {
@@ -64,12 +64,12 @@ func TestGrantWorksOnAnotherProxyBeforeItPolls(t *testing.T) {
 	require.NoError(t, f.setGrant("Search", "items", true))
 	assert.NoError(t, f.checkCall(f.far, login, "Search", "items"))
 	assert.NoError(t, f.checkCall(f.far, login, AnyGrant, "items"))
-	assert.True(t, f.far.IsPermitted(security.EncodeToken(login), "Search", "items"))
+	assert.True(t, f.far.IsPermitted(security.EncodeToken(login), "Search", Scope{Collection: "items"}))
 	for privilege, collection := range map[Privilege]string{"Search": "other", AnyGrant: "other", "Query": "items"} {
 		assert.ErrorIs(t, f.checkCall(f.far, login, privilege, collection), ErrDenied)
-		assert.False(t, f.far.IsPermitted(security.EncodeToken(login), privilege, collection))
+		assert.False(t, f.far.IsPermitted(security.EncodeToken(login), privilege, Scope{Collection: collection}))
 	}
-	assert.False(t, f.far.IsPermitted(security.EncodeToken(login+"x"), "Search", "items"))
+	assert.False(t, f.far.IsPermitted(security.EncodeToken(login+"x"), "Search", Scope{Collection: "items"}))
 
 	require.NoError(t, f.setGrant("Search", "items", false))
 	assert.ErrorIs(t, f.checkCall(f.near, login, "Search", "items"), ErrDenied)
@@ -149,4 +149,33 @@ func TestCorruptRecordAdmitsOnlyTokens(t *testing.T) {
 	assert.ErrorIs(t, f.checkCall(f.far, login, Login, "items"), security.ErrUnauthenticated)
 	require.NoError(t, CreateUser(f.ctx, "shop", password))
 	assert.NoError(t, f.checkCall(f.far, login, Login, "items"))
+}
+
+func TestGrantCoversOnlyItsDatabase(t *testing.T) {
+	f := newFixture(t)
+	setGrant := func(privilege, database, collection string, isGranted bool) error {
+		grant := &seguepb.Grant{Privilege: privilege, Database: database, Collection: collection}
+		return SetGrant(f.ctx, "custom", grant, isGranted)
+	}
+	require.NoError(t, setGrant("All", "shop", "*", true))
+	require.NoError(t, setGrant("Search", "", "*", true))
+	require.NoError(t, setGrant("Query", "*", "items", true))
+	require.NoError(t, f.checkCall(f.far, login, "Search", "items"))
+	isPermitted := func(privilege Privilege, database, collection string) bool {
+		return f.far.IsPermitted(security.EncodeToken(login), privilege, Scope{database, collection})
+	}
+	assert.True(t, isPermitted("DropCollection", "shop", "items"))
+	assert.False(t, isPermitted("DropCollection", "", SomeName))
+	assert.False(t, isPermitted("Search", "other", "items"))
+	assert.True(t, isPermitted("Query", "other", "items"))
+	assert.True(t, isPermitted("Query", "other", SomeName))
+	assert.False(t, isPermitted("Query", "other", "salaries"))
+	for _, privilege := range clusterPrivileges {
+		assert.False(t, isPermitted(privilege, SomeName, SomeName), privilege)
+	}
+	require.ErrorContains(t, setGrant("ManageOwnership", "shop", "*", true), "concerns the whole cluster")
+	require.ErrorContains(t, setGrant("Query", "other", "items", false), `in database "*"`)
+	// An earlier release has stored a grant on every database in this form.
+	require.NoError(t, setGrant("Search", "*", "*", false))
+	assert.False(t, f.near.IsPermitted(security.EncodeToken(login), "Search", Scope{"", "items"}))
 }

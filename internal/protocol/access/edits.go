@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/security"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -127,9 +128,7 @@ func CheckUser(ctx context.Context, name string, privilege Privilege) error {
 	if c == nil || c.userName != "" && c.userName == name {
 		return nil
 	}
-	other := *c
-	other.privilege = privilege
-	return other.checkCollection(ctx, someCollection)
+	return c.withPrivilege(privilege).checkScope(ctx, someScope)
 }
 
 // ChangePassword needs oldPassword from the user itself, and the privilege UpdateUser from anyone else.
@@ -217,13 +216,19 @@ func SetMembership(ctx context.Context, userName, roleName string, isMember bool
 // SetGrant gives a privilege or a group to a role, or revokes that grant. A revocation fails if another grant of the
 // role would keep the privilege in effect, unless it removes a grant.
 func SetGrant(ctx context.Context, roleName string, grant *seguepb.Grant, isGranted bool) error {
-	name, collection := grant.GetPrivilege(), grant.GetCollection()
-	privileges := listGrantedPrivileges(name, collection)
+	name, collection, scope := grant.GetPrivilege(), grant.GetCollection(), getGrantScope(grant)
+	privileges := listGrantedPrivileges(name, scope)
 	switch {
 	case roleName == AdminRole || roleName == ReadOnlyRole:
 		return newInvalidError("role %q is built in", roleName)
-	case len(listGrantedPrivileges(name, AllCollections)) == 0:
+	case len(listGrantedPrivileges(name, wholeCluster)) == 0:
 		return newInvalidError("%.255q is no privilege or built-in privilege group", name)
+	case len(listGrantedPrivileges(name, Scope{scope.Database, AllCollections})) == 0:
+		return newInvalidError(
+			"%s concerns the whole cluster, and can be granted only on the database %q",
+			name,
+			AllDatabases,
+		)
 	case len(privileges) == 0:
 		return newInvalidError("%s can be granted only on the collection %q", name, AllCollections)
 	case collection != AllCollections && !namePattern.MatchString(collection):
@@ -234,27 +239,39 @@ func SetGrant(ctx context.Context, roleName string, grant *seguepb.Grant, isGran
 		if err != nil {
 			return err
 		}
-		isSame := func(other *seguepb.Grant) bool { return proto.Equal(other, grant) }
-		grants := slices.DeleteFunc(slices.Clone(role.GetGrants()), isSame)
+		grants := removeGrant(role.GetGrants(), grant)
+		if !isGranted && scope.Database == AllDatabases && len(grants) == len(role.GetGrants()) {
+			// Before generation 3, a grant on AllDatabases is stored as one on the default database.
+			grants = removeGrant(grants, &seguepb.Grant{Privilege: name, Collection: collection})
+		}
 		if isGranted {
 			grants = append(grants, grant)
-		} else if index := findCoveringGrant(grants, privileges, collection); index >= 0 &&
+		} else if index := findCoveringGrant(grants, privileges, scope); index >= 0 &&
 			len(grants) == len(role.GetGrants()) {
-			return newInvalidError("role %q has no such grant; revoke its grant of %s on %q",
-				roleName, grants[index].GetPrivilege(), grants[index].GetCollection())
+			return newInvalidError("role %q has no such grant; revoke its grant of %s on %q in database %q",
+				roleName, grants[index].GetPrivilege(), grants[index].GetCollection(),
+				catalog.FormatDatabaseName(grants[index].GetDatabase()))
 		}
 		record.Roles[roleName] = &seguepb.Role{Grants: grants}
 		return nil
 	})
 }
 
-// findCoveringGrant returns the index of a grant that gives one of privileges on collection, or -1.
-func findCoveringGrant(grants []*seguepb.Grant, privileges []Privilege, collection string) int {
+func removeGrant(grants []*seguepb.Grant, removed *seguepb.Grant) []*seguepb.Grant {
+	return slices.DeleteFunc(
+		slices.Clone(grants),
+		func(grant *seguepb.Grant) bool { return proto.Equal(grant, removed) },
+	)
+}
+
+func haveCommonName(left, right string) bool { return left == right || left == "*" || right == "*" }
+
+// findCoveringGrant returns the index of a grant that gives one of privileges on a part of scope, or -1.
+func findCoveringGrant(grants []*seguepb.Grant, privileges []Privilege, scope Scope) int {
 	return slices.IndexFunc(grants, func(grant *seguepb.Grant) bool {
 		isAmong := func(privilege Privilege) bool { return slices.Contains(privileges, privilege) }
-		overlaps := grant.GetCollection() == collection || grant.GetCollection() == AllCollections ||
-			collection == AllCollections
-		return overlaps &&
-			slices.ContainsFunc(listGrantedPrivileges(grant.GetPrivilege(), grant.GetCollection()), isAmong)
+		return haveCommonName(grant.GetDatabase(), scope.Database) &&
+			haveCommonName(grant.GetCollection(), scope.Collection) &&
+			slices.ContainsFunc(listGrantedPrivileges(grant.GetPrivilege(), getGrantScope(grant)), isAmong)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -95,17 +96,17 @@ func (g *Guard) MayBeUser(authorization string, isFirstCall bool) bool {
 	return g != nil && isLogin && (isFirstCall || g.rules.Load() == nil || g.findUser(name) != nil)
 }
 
-// IsPermitted reports whether a call certainly has privilege on the collection with that own name. It does not block.
-func (g *Guard) IsPermitted(authorization string, privilege Privilege, collection string) bool {
+// IsPermitted reports whether a call certainly has privilege on scope. It does not block.
+func (g *Guard) IsPermitted(authorization string, privilege Privilege, scope Scope) bool {
 	if g == nil {
 		return true
 	}
 	c, isKnown := g.peekCaller(authorization, privilege)
-	return isKnown && c.isPermitted(collection)
+	return isKnown && c.isPermitted(scope)
 }
 
-// Authorize returns the context of a call that has privilege on at least one collection. CheckCollection then
-// decides on each collection that the call resolves.
+// Authorize returns the context of a call that has privilege on at least one collection. CheckDatabase and
+// CheckScope then decide on the database that the call selects, and on each collection that it resolves.
 func (g *Guard) Authorize(ctx context.Context, authorization string, privilege Privilege) (context.Context, error) {
 	if g == nil {
 		return ctx, nil
@@ -120,7 +121,7 @@ func (g *Guard) Authorize(ctx context.Context, authorization string, privilege P
 	if privilege == AnyGrant {
 		return context.WithValue(ctx, callerKey{}, &c), nil
 	}
-	return context.WithValue(ctx, callerKey{}, &c), c.checkCollection(ctx, someCollection)
+	return context.WithValue(ctx, callerKey{}, &c), c.checkScope(ctx, someScope)
 }
 
 func (g *Guard) verifyLogin(ctx context.Context, authorization string) error {
@@ -161,24 +162,27 @@ func (g *Guard) verifyPassword(ctx context.Context, name string, user *seguepb.U
 	return nil
 }
 
-func (c caller) isPermitted(collection string) bool {
+func (c caller) isPermitted(scope Scope) bool {
 	if c.userName == "" {
 		return c.isOperator || !slices.Contains(userPrivileges, c.privilege)
 	}
-	return c.guard.rules.Load().isPermitted(c.userName, c.privilege, collection)
+	return c.guard.rules.Load().isPermitted(c.userName, c.privilege, scope)
 }
 
-func (c caller) checkCollection(ctx context.Context, collection string) error {
+func (c caller) checkScope(ctx context.Context, scope Scope) error {
 	// Another proxy may just have stored the grant.
-	if c.isPermitted(collection) || c.userName != "" && c.guard.reloadRules(ctx) == nil && c.isPermitted(collection) {
+	if c.isPermitted(scope) || c.userName != "" && c.guard.reloadRules(ctx) == nil && c.isPermitted(scope) {
 		return nil
 	}
 	lack, target := "lacks the privilege "+string(c.privilege), ""
 	if c.privilege == AnyGrant {
 		lack = "has no privilege"
 	}
-	if collection != someCollection {
-		target = fmt.Sprintf(" on collection %q", collection)
+	if scope.Collection != SomeName {
+		target = fmt.Sprintf(" on collection %q", scope.Collection)
+	}
+	if scope.Database != SomeName {
+		target += fmt.Sprintf(" in database %.255q", catalog.FormatDatabaseName(scope.Database))
 	}
 	if c.userName == "" {
 		return fmt.Errorf("%w: an application token %s; use an operator token", ErrDenied, lack)
@@ -186,21 +190,44 @@ func (c caller) checkCollection(ctx context.Context, collection string) error {
 	return fmt.Errorf("%w: user %q %s%s", ErrDenied, c.userName, lack, target)
 }
 
-// CheckCollection returns ErrDenied unless the call of ctx has its privilege on the collection with that own name.
-func CheckCollection(ctx context.Context, collection string) error {
+// CheckScope returns ErrDenied unless the call of ctx has its privilege on scope.
+func CheckScope(ctx context.Context, scope Scope) error {
 	if c := findCaller(ctx); c != nil {
-		return c.checkCollection(ctx, collection)
+		return c.checkScope(ctx, scope)
 	}
 	return nil
+}
+
+// CheckDatabase is Authorize within one database.
+func CheckDatabase(ctx context.Context, database string) error {
+	if c := findCaller(ctx); c != nil && c.privilege != AnyGrant {
+		return c.checkScope(ctx, Scope{database, SomeName})
+	}
+	return nil
+}
+
+// FilterDatabases returns those of databases in which the caller of ctx has a grant, or all if it may list them.
+func FilterDatabases(ctx context.Context, databases []string) []string {
+	c := findCaller(ctx)
+	if c == nil || c.withPrivilege("ListDatabases").checkScope(ctx, someScope) == nil {
+		return databases
+	}
+	isHidden := func(database string) bool { return !c.withPrivilege(AnyGrant).isPermitted(Scope{database, SomeName}) }
+	return slices.DeleteFunc(databases, isHidden)
+}
+
+func (c caller) withPrivilege(privilege Privilege) caller {
+	c.privilege = privilege
+	return c
 }
 
 // FilterRouting returns routing with only the collections on which the call of ctx has its privilege.
 func FilterRouting(ctx context.Context, routing *seguepb.Routing) *seguepb.Routing {
 	c := findCaller(ctx)
-	// checkCollection reloads the rules before it refuses.
-	if c == nil || c.checkCollection(ctx, AllCollections) == nil {
+	// checkScope reloads the rules before it refuses.
+	if c == nil || c.checkScope(ctx, wholeCluster) == nil {
 		return routing
 	}
-	isHidden := func(collection *seguepb.CollectionRoute) bool { return !c.isPermitted(collection.GetName()) }
+	isHidden := func(collection *seguepb.CollectionRoute) bool { return !c.isPermitted(GetScope(collection)) }
 	return &seguepb.Routing{Collections: slices.DeleteFunc(slices.Clone(routing.GetCollections()), isHidden)}
 }

@@ -19,8 +19,11 @@ const (
 	AnyGrant Privilege = "(any)"
 )
 
-// AllCollections is the collection of a grant that covers every collection and the catalog.
+// AllCollections is the collection of a grant that covers every collection and the catalog of its database.
 const AllCollections = "*"
+
+// AllDatabases is the database of a grant that covers every database.
+const AllDatabases = "*"
 
 // The built-in roles. Every user has PublicRole, which is the only one whose grants can change.
 const (
@@ -41,6 +44,10 @@ const (
 var userPrivileges = splitPrivileges(
 	"SelectOwnership SelectUser CreateOwnership DropOwnership ManageOwnership UpdateUser",
 )
+
+// clusterPrivileges concern no database. Only a grant on the default database or on AllDatabases gives one.
+var clusterPrivileges = slices.Concat(
+	userPrivileges, splitPrivileges("CreateDatabase DropDatabase ListDatabases FlushAll"))
 
 // groups has the built-in privilege groups of Milvus, by name and by abbreviation.
 var groups = listGroups()
@@ -83,19 +90,20 @@ func listGroups() map[string][]Privilege {
 	return result
 }
 
-// listGrantedPrivileges returns the privileges that a grant of a privilege or group gives on collection. It is empty for
-// an unknown name, and for one that needs AllCollections.
-func listGrantedPrivileges(name, collection string) []Privilege {
+// listGrantedPrivileges returns the privileges that a grant of a privilege or group gives on scope. It is empty for
+// an unknown name, and for one that needs a wider scope.
+func listGrantedPrivileges(name string, scope Scope) []Privilege {
 	privileges := slices.Clone(groups[name])
 	if _, isKnown := commonpb.ObjectPrivilege_value["Privilege"+name]; isKnown && privileges == nil {
 		privileges = []Privilege{Privilege(name)}
 	}
 	return slices.DeleteFunc(privileges, func(privilege Privilege) bool {
-		return collection != AllCollections && !slices.Contains(groups[GroupReadWrite], privilege)
+		return scope.Collection != AllCollections && !slices.Contains(groups[GroupReadWrite], privilege) ||
+			scope.Database != "" && scope.Database != AllDatabases && slices.Contains(clusterPrivileges, privilege)
 	})
 }
 
 // NeedsAllCollections reports whether a privilege or a group has a part that no single collection can have.
 func NeedsAllCollections(name string) bool {
-	return len(listGrantedPrivileges(name, someCollection)) < len(listGrantedPrivileges(name, AllCollections))
+	return len(listGrantedPrivileges(name, someScope)) < len(listGrantedPrivileges(name, wholeCluster))
 }

@@ -13,9 +13,15 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// findAliases returns the sorted aliases of a collection, or all aliases if collectionID is 0.
-func (s *Server) findAliases(collectionID uint64) []string {
-	return catalog.ListAliases(s.backend.GetRouting().GetAliases(), collectionID)
+// findAliases returns the sorted local names of the aliases of a collection in database, or of all if collectionID is 0.
+func (s *Server) findAliases(database string, collectionID uint64) (aliases []string) {
+	routing := s.backend.GetRouting()
+	for _, alias := range catalog.ListAliases(routing.GetAliases(), collectionID) {
+		if catalog.FindDatabase(routing.GetDatabases(), alias) == database {
+			aliases = append(aliases, catalog.UnqualifyName(database, alias))
+		}
+	}
+	return aliases
 }
 
 func (s *Server) setAlias(
@@ -23,7 +29,7 @@ func (s *Server) setAlias(
 	collectionName string,
 	change *seguepb.SetAliasRequest,
 ) (*commonpb.Status, error) {
-	if err := checkName("alias", change.GetAlias()); err != nil {
+	if err := checkName("alias", getLocalName(ctx, change.GetAlias())); err != nil {
 		return nil, err
 	}
 	collection, err := s.findByOwnName(ctx, collectionName)
@@ -88,9 +94,9 @@ func (s *Server) DescribeAlias(
 	}
 	return &milvuspb.DescribeAliasResponse{
 		Status:     newSuccess(),
-		DbName:     defaultDatabase,
-		Alias:      request.GetAlias(),
-		Collection: collection.GetName(),
+		DbName:     catalog.FormatDatabaseName(getDatabase(ctx)),
+		Alias:      getLocalName(ctx, request.GetAlias()),
+		Collection: catalog.GetLocalName(collection),
 	}, nil
 }
 
@@ -106,15 +112,15 @@ func (s *Server) ListAliases(
 			return nil, err
 		}
 		collectionID = collection.GetCollection().GetId()
-	} else if err := access.CheckCollection(ctx, access.AllCollections); err != nil {
+	} else if err := access.CheckScope(ctx, access.Scope{Database: getDatabase(ctx), Collection: access.AllCollections}); err != nil {
 		return nil, err
 	} else if err := s.backend.RefreshNames(ctx, ""); err != nil {
 		return nil, err
 	}
 	return &milvuspb.ListAliasesResponse{
 		Status:         newSuccess(),
-		DbName:         defaultDatabase,
-		CollectionName: request.GetCollectionName(),
-		Aliases:        s.findAliases(collectionID),
+		DbName:         catalog.FormatDatabaseName(getDatabase(ctx)),
+		CollectionName: getLocalName(ctx, request.GetCollectionName()),
+		Aliases:        s.findAliases(getDatabase(ctx), collectionID),
 	}, nil
 }

@@ -458,6 +458,7 @@ func TestRefusedChangeOfTheJavaSDKIsRetriedAndEndsWithACodeThatItThrows(t *testi
 				t,
 				"user-agent="+test.userAgent,
 			), &grpc.UnaryServerInfo{
+				Server:     &Server{},
 				FullMethod: MethodPrefix + test.method,
 			}
 			attemptCount := 0

@@ -8,7 +8,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -20,8 +19,6 @@ import (
 
 // MethodPrefix starts the full gRPC name of every method of the Milvus service.
 const MethodPrefix = "/milvus.proto.milvus.MilvusService/"
-
-const databaseHeader = "dbname"
 
 // NewTransportConfig returns the configuration that a gRPC server needs to serve a Server. inlineBackend and guard
 // may be nil.
@@ -44,6 +41,11 @@ func NewTransportConfig(budget *MemoryBudget, inlineBackend InlineBackend, guard
 	return config
 }
 
+// requestQualifier is a Server, or a service that embeds one.
+type requestQualifier interface {
+	qualifyRequest(ctx context.Context, method string, request proto.Message) (context.Context, error)
+}
+
 type callInterceptor struct{ guard *access.Guard }
 
 // interceptCall applies the checks that all Milvus calls share, and converts their errors.
@@ -59,7 +61,10 @@ func (i callInterceptor) interceptCall(
 	}
 	ctx, err := AuthorizeMethod(ctx, i.guard, getHeader(ctx, authorizationHeader), method)
 	if err == nil {
-		err = checkRequest(ctx, request)
+		ctx, err = info.Server.(requestQualifier).qualifyRequest(ctx, method, request.(proto.Message))
+	}
+	if err == nil {
+		err = checkMessage(request)
 	}
 	if err != nil {
 		return encodeError(method, err)
@@ -71,29 +76,7 @@ func (i callInterceptor) interceptCall(
 	return response, nil
 }
 
-func checkRequest(ctx context.Context, request any) error {
-	if err := checkDatabases(metadata.ValueFromIncomingContext(ctx, databaseHeader)); err != nil {
-		return err
-	}
-	return checkMessage(request)
-}
-
-func checkDatabases(names []string) error {
-	for _, name := range names {
-		if err := CheckDatabase(name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func checkMessage(request any) error {
-	_, isGrant := request.(*milvuspb.OperatePrivilegeV2Request)
-	if named, hasName := request.(interface{ GetDbName() string }); hasName && !isGrant {
-		if err := CheckDatabase(named.GetDbName()); err != nil {
-			return err
-		}
-	}
 	if timed, hasTime := request.(interface{ GetTimeStamp() uint64 }); hasTime && timed.GetTimeStamp() != 0 {
 		return newUnsupportedError("time_stamp")
 	}

@@ -47,8 +47,9 @@ type inlineServer struct {
 
 func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted bool) {
 	var storage [maxTemplateBytes]byte
-	encodedTemplate, arguments, isValid := splitSearchRequest(encoded, storage[:0])
-	if !isValid || checkDatabases(call.ListHeaderValues(databaseHeader)) != nil {
+	prefix := appendDatabaseField(storage[:0], call.ListHeaderValues(DatabaseHeader))
+	encodedTemplate, arguments, isValid := splitSearchRequest(encoded, prefix)
+	if !isValid {
 		return false
 	}
 	template := s.templates.findTemplate(s.backend, encodedTemplate)
@@ -61,7 +62,7 @@ func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted 
 	}
 	collection := template.plan.collection
 	if s.guard != nil &&
-		!s.guard.IsPermitted(call.GetAuthorization(), privilegesByMethod["Search"], collection.GetName()) {
+		!s.guard.IsPermitted(call.GetAuthorization(), privilegesByMethod["Search"], access.GetScope(collection)) {
 		return false
 	}
 	if mayLackOwnWrite(s.backend, collection, template.request, arguments.guaranteeTimestamp) {

@@ -21,7 +21,7 @@ import (
 
 // isolatedService answers health checks, refuses queries, and never finishes an insert.
 type isolatedService struct {
-	milvuspb.UnimplementedMilvusServiceServer
+	Server
 	insertStarted chan struct{}
 }
 

@@ -25,23 +25,31 @@ var privilegesByMethod = invertMethods(map[access.Privilege]string{
 	"Flush": "Flush", "Compaction": "ManualCompaction GetCompactionState GetCompactionStateWithPlans",
 	"CreateCollection": "CreateCollection AlterCollection", "DropCollection": "DropCollection",
 	"RenameCollection": "RenameCollection", "CreateAlias": "CreateAlias AlterAlias", "DropAlias": "DropAlias",
+	"CreateDatabase": "CreateDatabase", "DropDatabase": "DropDatabase", "AlterDatabase": "AlterDatabase",
 	"CreateOwnership": "CreateCredential CreateRole", "DropOwnership": "DeleteCredential DropRole",
 	"SelectOwnership": "ListCredUsers SelectRole SelectGrant",
 	"ManageOwnership": "OperateUserRole OperatePrivilege OperatePrivilegeV2",
 })
 
-func invertMethods(methodsByPrivilege map[access.Privilege]string) map[string]access.Privilege {
-	privileges := map[string]access.Privilege{}
-	for privilege, methods := range methodsByPrivilege {
+// clusterMethods has the methods that concern no single database.
+var clusterMethods = invertMethods(map[bool]string{
+	true: `GetVersion CheckHealth AllocTimestamp ListDatabases CreateDatabase DropDatabase SelectUser UpdateCredential
+		CreateCredential DeleteCredential ListCredUsers CreateRole DropRole SelectRole SelectGrant OperateUserRole
+		OperatePrivilege OperatePrivilegeV2`,
+})
+
+func invertMethods[Value comparable](methodsByValue map[Value]string) map[string]Value {
+	values := map[string]Value{}
+	for value, methods := range methodsByValue {
 		for method := range strings.FieldsSeq(methods) {
-			privileges[method] = privilege
+			values[method] = value
 		}
 	}
-	return privileges
+	return values
 }
 
 // AuthorizeMethod returns the context in which a transport calls a method of Server. The Backend must pass each
-// collection that it resolves to access.CheckCollection. A method without a privilege is refused.
+// collection that it resolves to access.CheckScope. A method without a privilege is refused.
 func AuthorizeMethod(ctx context.Context, guard *access.Guard, authorization, method string) (context.Context, error) {
 	privilege, isImplemented := privilegesByMethod[method]
 	if isImplemented || guard == nil {

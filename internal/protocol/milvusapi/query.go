@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const countFieldName = "count(*)"
@@ -59,7 +60,7 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	}
 	response := &milvuspb.QueryResults{
 		Status:           newSuccess(),
-		CollectionName:   collection.GetName(),
+		CollectionName:   catalog.GetLocalName(collection),
 		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
 		SessionTs:        iterator.getSessionTimestamp(),
 	}

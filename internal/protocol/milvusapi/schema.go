@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const dynamicFieldName = "$meta"
@@ -316,9 +317,9 @@ func encodeDefaultValue(field *seguepb.Field) *schemapb.ValueField {
 // encodeSchema returns the schema as clients see it, without the dynamic field.
 func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 	encoded := &schemapb.CollectionSchema{
-		Name:        collection.GetName(),
+		Name:        catalog.GetLocalName(collection),
 		Description: string(getAttribute(collection, descriptionKey)),
-		DbName:      defaultDatabase,
+		DbName:      catalog.FormatDatabaseName(collection.GetDatabase()),
 		Functions:   encodeFunctions(getSchema(collection)),
 	}
 	for _, field := range getSchema(collection).GetFields() {

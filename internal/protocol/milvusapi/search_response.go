@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // searchResponse writes the message of searchPlan.encodeResult without building it. It must not be an iterator's.
@@ -34,8 +35,8 @@ func (r *searchResponse) setResult(plan *searchPlan, result SearchResult) (err e
 // AppendBinary implements encoding.BinaryAppender. The comments name the fields of the Milvus protocol.
 func (r *searchResponse) AppendBinary(buffer []byte) ([]byte, error) {
 	w := messageWriter{buffer}
-	w.writeBytes(1, nil)                          // status
-	w.writeString(3, r.plan.collection.GetName()) // collection_name
+	w.writeBytes(1, nil)                                      // status
+	w.writeString(3, catalog.GetLocalName(r.plan.collection)) // collection_name
 	results := w.openField(2)
 	w.writeVarint(1, uint64(len(r.hitCounts)))        // num_queries
 	w.writeVarint(2, uint64(slices.Max(r.hitCounts))) // top_k

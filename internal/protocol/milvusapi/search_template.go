@@ -13,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const (
@@ -28,6 +29,16 @@ const (
 type searchArguments struct {
 	filter, placeholderGroup []byte
 	guaranteeTimestamp       uint64
+}
+
+// appendDatabaseField appends the database of a call's metadata as db_name, which that of the request then overrides.
+func appendDatabaseField(template []byte, headerValues []string) []byte {
+	const databaseNumber = 2
+	database := parseDatabaseHeader(headerValues)
+	if database == "" {
+		return template
+	}
+	return protowire.AppendString(protowire.AppendTag(template, databaseNumber, protowire.BytesType), database)
 }
 
 // splitSearchRequest appends all other fields of encoded to template. The arguments alias encoded.
@@ -97,8 +108,11 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	if proto.Unmarshal(encoded, request) != nil || checkMessage(request) != nil || checkSearchFeatures(request) != nil {
 		return nil
 	}
+	database := catalog.ParseDatabaseName(request.GetDbName())
+	request.CollectionName = catalog.QualifyName(database, request.GetCollectionName())
 	collection := backend.PeekCollection(request.GetCollectionName())
-	if collection == nil || checkReadable(collection, request.GetPartitionNames()) != nil {
+	if collection == nil || collection.GetDatabase() != database ||
+		checkReadable(collection, request.GetPartitionNames()) != nil {
 		return nil
 	}
 	t := &searchTemplate{encoded: encoded, request: request}

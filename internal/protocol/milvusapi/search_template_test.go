@@ -124,7 +124,7 @@ func TestCachedTemplateHidesNoError(t *testing.T) {
 		return response.GetStatus().GetReason()
 	}
 	require.Empty(t, getReason(request))
-	assert.Contains(t, getReason(request, databaseHeader, "default", databaseHeader, "other"), "only the database")
+	assert.Contains(t, getReason(request, DatabaseHeader, "default", DatabaseHeader, "other"), "database not found")
 	assert.Contains(t, getReason(makeSearch(t, []float32{1, 2, 3}, "metric_type", "L2")), "dimension 3")
 	backend.runLocked(func() { backend.nextError = ErrStaleName })
 	assert.Empty(t, getReason(request), "a stale name repeats the search")

@@ -9,6 +9,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // hashName returns a positive numeric ID for a name. It has 53 bits, so JavaScript holds it exactly.
@@ -26,7 +27,7 @@ func listSegmentIDs(state *seguepb.CollectionState) []int64 {
 func (s *Server) Flush(ctx context.Context, request *milvuspb.FlushRequest) (*milvuspb.FlushResponse, error) {
 	response := &milvuspb.FlushResponse{
 		Status:          newSuccess(),
-		DbName:          defaultDatabase,
+		DbName:          catalog.FormatDatabaseName(getDatabase(ctx)),
 		CollFlushTs:     map[string]uint64{},
 		CollSealTimes:   map[string]int64{},
 		CollSegIDs:      map[string]*schemapb.LongArray{},
@@ -42,6 +43,7 @@ func (s *Server) Flush(ctx context.Context, request *milvuspb.FlushRequest) (*mi
 		if err != nil {
 			return nil, err
 		}
+		name = getLocalName(ctx, name)
 		response.CollSegIDs[name] = &schemapb.LongArray{Data: listSegmentIDs(state)}
 		response.FlushCollSegIDs[name] = response.CollSegIDs[name]
 		response.CollFlushTs[name] = timestamp

@@ -12,7 +12,6 @@ import (
 const (
 	// protocolVersion is the Milvus release whose protocol the server follows.
 	protocolVersion  = "v2.6.18"
-	defaultDatabase  = "default"
 	defaultPartition = "_default"
 	// logicalBits is the width of the counter below the milliseconds of a Milvus timestamp.
 	logicalBits = 18
@@ -40,14 +39,6 @@ func toStatus(err error) (*commonpb.Status, error) {
 func makeTimestamp(unixMilliseconds int64) uint64 { return uint64(unixMilliseconds) << logicalBits }
 
 func getCurrentTimestamp() uint64 { return makeTimestamp(time.Now().UnixMilli()) }
-
-// CheckDatabase returns ErrDatabaseNotFound unless name selects the only database.
-func CheckDatabase(name string) error {
-	if name != "" && name != defaultDatabase {
-		return NewError(ErrDatabaseNotFound, "%.255q: only the database %q exists", name, defaultDatabase)
-	}
-	return nil
-}
 
 func checkPartitions(names ...string) error {
 	for _, name := range names {
@@ -97,27 +88,6 @@ func (s *Server) AllocTimestamp(
 	*milvuspb.AllocTimestampRequest,
 ) (*milvuspb.AllocTimestampResponse, error) {
 	return &milvuspb.AllocTimestampResponse{Status: newSuccess(), Timestamp: getCurrentTimestamp()}, nil
-}
-
-// ListDatabases returns the only database.
-func (s *Server) ListDatabases(
-	context.Context,
-	*milvuspb.ListDatabasesRequest,
-) (*milvuspb.ListDatabasesResponse, error) {
-	return &milvuspb.ListDatabasesResponse{
-		Status:           newSuccess(),
-		DbNames:          []string{defaultDatabase},
-		DbIds:            []int64{1},
-		CreatedTimestamp: []uint64{0},
-	}, nil
-}
-
-// DescribeDatabase describes the only database.
-func (s *Server) DescribeDatabase(
-	context.Context,
-	*milvuspb.DescribeDatabaseRequest,
-) (*milvuspb.DescribeDatabaseResponse, error) {
-	return &milvuspb.DescribeDatabaseResponse{Status: newSuccess(), DbName: defaultDatabase, DbID: 1}, nil
 }
 
 // HasPartition reports whether the name is that of the only partition.

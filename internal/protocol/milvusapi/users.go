@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -11,7 +12,9 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/protocol/access"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 // The object types of a grant.
@@ -161,7 +164,7 @@ func (s *Server) OperatePrivilege(
 	case object != collectionObject && object != userObject:
 		return nil, newInvalidError("the object type is %.64q, expected Collection, Global or User", object)
 	}
-	return setGrant(ctx, entity.GetRole(), entity.GetDbName(), grant, request.GetType())
+	return s.setGrant(ctx, entity.GetRole(), entity.GetDbName(), grant, request.GetType())
 }
 
 // OperatePrivilegeV2 grants or revokes a privilege or a built-in group.
@@ -173,35 +176,42 @@ func (s *Server) OperatePrivilegeV2(
 		Privilege:  request.GetGrantor().GetPrivilege().GetName(),
 		Collection: request.GetCollectionName(),
 	}
-	return setGrant(ctx, request.GetRole(), request.GetDbName(), grant, request.GetType())
+	return s.setGrant(ctx, request.GetRole(), request.GetDbName(), grant, request.GetType())
 }
 
-func setGrant(
-	ctx context.Context, role *milvuspb.RoleEntity, database string, grant *seguepb.Grant,
+// getGrantDatabase returns the database that a call on grants names, or else the selected one.
+func getGrantDatabase(ctx context.Context, name string) string {
+	return catalog.ParseDatabaseName(cmp.Or(name, getDatabase(ctx)))
+}
+
+func (s *Server) setGrant(
+	ctx context.Context, role *milvuspb.RoleEntity, databaseName string, grant *seguepb.Grant,
 	operation milvuspb.OperatePrivilegeType,
-) (*commonpb.Status, error) {
-	if err := CheckDatabasePattern(database); err != nil {
+) (_ *commonpb.Status, err error) {
+	grant.Database = getGrantDatabase(ctx, databaseName)
+	isGranted := operation == milvuspb.OperatePrivilegeType_Grant
+	if isGranted && grant.Database != access.AllDatabases {
+		_, err = s.findDatabase(ctx, grant.Database)
+	} else if isGranted {
+		// Until then, only the default database exists, and earlier releases must be able to revoke the grant.
+		if err = s.backend.RequireGeneration(ctx, 3); errors.Is(err, gate.ErrNotFinalized) {
+			grant.Database, err = "", nil
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	return toStatus(access.SetGrant(ctx, role.GetName(), grant, operation == milvuspb.OperatePrivilegeType_Grant))
+	return toStatus(access.SetGrant(ctx, role.GetName(), grant, isGranted))
 }
 
-// CheckDatabasePattern is CheckDatabase for a grant, which may name every database.
-func CheckDatabasePattern(name string) error {
-	if name == "*" {
-		return nil
-	}
-	return CheckDatabase(name)
-}
-
-// SelectGrant returns the grants of a role, or those on one object name.
+// SelectGrant returns the grants of a role that apply in a database, or those on one object name.
 func (s *Server) SelectGrant(
 	ctx context.Context,
 	request *milvuspb.SelectGrantRequest,
 ) (*milvuspb.SelectGrantResponse, error) {
 	selector := request.GetEntity()
 	record, err := access.ReadRecord(ctx)
-	if err = errors.Join(err, CheckDatabasePattern(selector.GetDbName())); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	role, err := access.FindRole(record, selector.GetRole().GetName())
@@ -213,13 +223,17 @@ func (s *Server) SelectGrant(
 		if name := selector.GetObjectName(); name != "" && name != grant.GetCollection() {
 			continue
 		}
+		if database := getGrantDatabase(ctx, selector.GetDbName()); database != access.AllDatabases &&
+			grant.GetDatabase() != access.AllDatabases && grant.GetDatabase() != database {
+			continue
+		}
 		object := collectionObject
 		if access.NeedsAllCollections(grant.GetPrivilege()) {
 			object = globalObject
 		}
 		response.Entities = append(response.Entities, &milvuspb.GrantEntity{
 			Role: selector.GetRole(), Object: &milvuspb.ObjectEntity{Name: object}, ObjectName: grant.GetCollection(),
-			DbName: defaultDatabase, Grantor: &milvuspb.GrantorEntity{
+			DbName: catalog.FormatDatabaseName(grant.GetDatabase()), Grantor: &milvuspb.GrantorEntity{
 				User: &milvuspb.UserEntity{}, Privilege: &milvuspb.PrivilegeEntity{Name: grant.GetPrivilege()},
 			},
 		})

@@ -344,8 +344,3 @@ func (c *call) hasPartition(
 	)
 	return returnData(object{"has": response.GetValue()}, err)
 }
-
-func (c *call) listDatabases(ctx context.Context, _ *struct{}) (memberWriter, error) {
-	response, err := c.server.ListDatabases(ctx, &milvuspb.ListDatabasesRequest{})
-	return returnNames(response.GetDbNames(), err)
-}

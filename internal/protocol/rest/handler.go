@@ -23,6 +23,7 @@ import (
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/protocol/access"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/security"
 )
 
@@ -81,6 +82,8 @@ type call struct {
 	reservation milvusapi.Reservation
 	// parameters is the body without the members "data" and "dbName".
 	parameters []byte
+	// databaseName is the member "dbName".
+	databaseName string
 	// data is the unvalidated text of the member "data", or nil.
 	data []byte
 	// writeResultBytes is the size of the result of an insert or an upsert.
@@ -100,6 +103,7 @@ type dataReader interface{ acceptData() }
 func bindParameters[Parameters any](
 	method string, handle func(*call, context.Context, *Parameters) (memberWriter, error),
 ) endpoint {
+	nameFields := listNameFields(method, reflect.TypeFor[Parameters]())
 	return endpoint{method, func(ctx context.Context, c *call) (memberWriter, error) {
 		parameters := new(Parameters)
 		if _, readsData := any(parameters).(dataReader); c.data != nil && !readsData {
@@ -109,6 +113,9 @@ func bindParameters[Parameters any](
 			return nil, fmt.Errorf("%w: %.512s", errMalformed, err.Error())
 		}
 		if err := checkKnownMembers(gjson.ParseBytes(c.parameters), reflect.TypeFor[Parameters]()); err != nil {
+			return nil, err
+		}
+		if err := c.qualifyNames(ctx, parameters, nameFields); err != nil {
 			return nil, err
 		}
 		return handle(c, ctx, parameters)
@@ -192,8 +199,12 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 	if !hasPrefix || !isKnown || request.Method != http.MethodPost {
 		return nil, fmt.Errorf("%w %.16s %.255s", errUnknownPath, request.Method, request.URL.Path)
 	}
-	if err := milvusapi.CheckDatabase(request.Header.Get("Db-Name")); err != nil {
-		return nil, err
+	// The member "dbName" overrides this header, which allows a refusal before the body is read.
+	headerDatabase := catalog.ParseDatabaseName(request.Header.Get("Db-Name"))
+	if headerDatabase != "" {
+		if _, err := h.server.SelectDatabase(ctx, target.method, headerDatabase); err != nil {
+			return nil, err
+		}
 	}
 	ctx = milvusapi.WithReservation(ctx, &c.reservation)
 	if text := request.Header.Get("Request-Timeout"); text != "" {
@@ -210,11 +221,11 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 		return nil, err
 	}
 	_ = controller.SetReadDeadline(time.Time{})
-	checkDatabase := milvusapi.CheckDatabase
-	if strings.HasPrefix(name, "roles/") {
-		checkDatabase = milvusapi.CheckDatabasePattern
+	if err := c.splitBody(body); err != nil {
+		return nil, err
 	}
-	if err := c.splitBody(body, checkDatabase); err != nil {
+	ctx, err = h.server.SelectDatabase(ctx, target.method, cmp.Or(c.databaseName, headerDatabase))
+	if err != nil {
 		return nil, err
 	}
 	return target.handle(ctx, c)
@@ -257,7 +268,7 @@ func readBody(request *http.Request, reservation *milvusapi.Reservation) ([]byte
 }
 
 // splitBody separates the member "data", which can be large, from the parameters.
-func (c *call) splitBody(body []byte, checkDatabase func(name string) error) error {
+func (c *call) splitBody(body []byte) error {
 	input := scanner{text: body}
 	c.parameters = append(make([]byte, 0, 256), '{')
 	if len(body) == 0 {
@@ -276,10 +287,8 @@ func (c *call) splitBody(body []byte, checkDatabase func(name string) error) err
 				return nil
 			}
 			name, err := input.readString()
-			if err != nil {
-				return err
-			}
-			return checkDatabase(string(name))
+			c.databaseName = string(name)
+			return err
 		}
 		if _, err = input.skipValue(); err != nil {
 			return err
@@ -369,7 +378,14 @@ func listEndpoints() map[string]endpoint {
 
 		"partitions/list": bindParameters("ShowPartitions", (*call).listPartitions),
 		"partitions/has":  bindParameters("HasPartition", (*call).hasPartition),
-		"databases/list":  bindParameters("ListDatabases", (*call).listDatabases),
+
+		"databases/list":             bindParameters("ListDatabases", (*call).listDatabases),
+		"databases/describe":         bindParameters("DescribeDatabase", (*call).describeDatabase),
+		"databases/create":           bindParameters("CreateDatabase", (*call).createDatabase),
+		"databases/drop":             bindParameters("DropDatabase", (*call).dropDatabase),
+		"databases/alter":            bindParameters("AlterDatabase", (*call).alterDatabase),
+		"databases/alter_properties": bindParameters("AlterDatabase", (*call).alterDatabase),
+		"databases/drop_properties":  bindParameters("AlterDatabase", (*call).dropDatabaseProperties),
 
 		"users/create":          bindParameters("CreateCredential", (*call).createUser),
 		"users/update_password": bindParameters("UpdateCredential", (*call).updatePassword),

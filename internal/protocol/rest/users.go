@@ -1,10 +1,13 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/segue-db/segue/internal/protocol/access"
 )
 
 type (
@@ -91,7 +94,9 @@ func (c *call) listRoles(ctx context.Context, _ *struct{}) (memberWriter, error)
 
 func (c *call) describeRole(ctx context.Context, parameters *roleParameters) (memberWriter, error) {
 	response, err := c.server.SelectGrant(ctx, &milvuspb.SelectGrantRequest{
-		Entity: &milvuspb.GrantEntity{Role: &milvuspb.RoleEntity{Name: parameters.RoleName}},
+		Entity: &milvuspb.GrantEntity{
+			Role: &milvuspb.RoleEntity{Name: parameters.RoleName}, DbName: cmp.Or(c.databaseName, access.AllDatabases),
+		},
 	})
 	grants := []object{}
 	for _, entity := range response.GetEntities() {

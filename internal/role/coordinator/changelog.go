@@ -20,7 +20,7 @@ const maxLoggedRequestLength = 600
 // loggedMethods change the catalog or the cluster's settings. No request of these holds a secret.
 var loggedMethods = []string{
 	"CreateCollection", "AlterCollection", "DropCollection", "SetAlias", "UndropCollection", "PurgeCollection",
-	"CreateSnapshot", "RestoreSnapshot", "DropSnapshot", "Repair", "DrainNodes",
+	"ChangeDatabase", "CreateSnapshot", "RestoreSnapshot", "DropSnapshot", "Repair", "DrainNodes",
 	"FinalizeUpgrade", "CancelUpgrade", "Downgrade", "SetConversion", "SetConversionOrder",
 }
 

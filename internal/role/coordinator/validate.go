@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,10 @@ func newInvalidError(message string, arguments ...any) error {
 }
 
 func validateName(subject, name string) error {
+	if database, localName, isQualified := strings.Cut(name, "."); isQualified && len(database) <= maxNameLength &&
+		!catalog.IsReservedName(name) {
+		name = localName
+	}
 	if name == "" || len(name) > maxNameLength {
 		return newInvalidError("the %s name has %d bytes, expected 1 to %d", subject, len(name), maxNameLength)
 	}

@@ -29,7 +29,7 @@ func findPermittedCollection(
 ) (*milvusapi.Collection, error) {
 	collection, err := find(ctx, name)
 	if err == nil {
-		err = access.CheckCollection(ctx, collection.GetName())
+		err = access.CheckScope(ctx, access.GetScope(collection))
 	}
 	if err != nil {
 		return nil, err

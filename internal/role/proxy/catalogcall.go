@@ -78,6 +78,7 @@ func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) 
 func newClientCall(ctx context.Context, method string, request proto.Message) (*clientCall, error) {
 	headers := milvusapi.ParseResendHeaders(ctx)
 	prefix := fmt.Appendf(nil, "%s %q %q ", method, headers.IdempotencyKey, headers.NodeCallKey)
+	prefix = append(prefix, milvusapi.GetDatabaseHeader(ctx)...)
 	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, request)
 	digest := sha256.Sum256(content)
 	return &clientCall{headers: headers, Call: precondition.Call{

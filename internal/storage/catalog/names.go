@@ -11,8 +11,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// CollectionNamePattern matches the names that every client can use. It matches no reserved name.
-var CollectionNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]{0,254}$`)
+// CollectionNamePattern matches the names that every client can use, qualified or not. It matches no reserved name.
+var CollectionNamePattern = regexp.MustCompile(`^(\w+\.)?[A-Za-z_][A-Za-z0-9_]{0,254}$`)
 
 // ListAliases returns the sorted aliases of a collection, or all of them if collectionID is 0.
 func ListAliases(targetIDs map[string]uint64, collectionID uint64) []string {
@@ -26,15 +26,20 @@ func ListAliases(targetIDs map[string]uint64, collectionID uint64) []string {
 	return aliases
 }
 
-// CheckNameIsFree fails if name is an alias, or names a collection other than collectionID.
+// CheckNameIsFree fails if name is an alias, or names a collection other than collectionID, or if its database
+// does not accept the collection.
 func CheckNameIsFree(directory *seguepb.Directory, name string, collectionID uint64) error {
-	if id, found := directory.GetCollections()[name]; found && id != collectionID {
+	id, isListed := directory.GetCollections()[name]
+	if isListed && id != collectionID {
 		return status.Errorf(codes.AlreadyExists, "collection %q already exists", name)
 	}
 	if _, found := directory.GetAliases()[name]; found {
 		return status.Errorf(codes.AlreadyExists, "%q is already an alias", name)
 	}
-	return nil
+	if isListed {
+		return nil
+	}
+	return checkDatabaseAccepts(directory, name, collectionID)
 }
 
 // SetCollectionName makes name the only name of a collection.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -29,7 +31,19 @@ func getRecordGeneration(record Record) format.Generation {
 	switch record := record.(type) {
 	case *seguepb.CollectionRecord:
 		generation = schema.GetCollectionGeneration(record)
+	case *seguepb.AccessRecord:
+		for _, role := range record.GetRoles() {
+			if slices.ContainsFunc(
+				role.GetGrants(),
+				func(grant *seguepb.Grant) bool { return grant.GetDatabase() != "" },
+			) {
+				return 3
+			}
+		}
 	case *seguepb.Directory:
+		if record.GetLastDatabaseId() != 0 {
+			return 3
+		}
 		for _, snapshot := range record.GetSnapshots() {
 			generation = max(generation, schema.GetCollectionGeneration(snapshot.GetCollection()))
 		}

@@ -44,3 +44,14 @@ func TestOnlyRecordsThatUseGeneration3HaveVersion2(t *testing.T) {
 		}, testCase.expected)
 	}
 }
+
+func TestRecordsThatNameADatabaseHaveVersion2(t *testing.T) {
+	requireRecordVersion(t, format.KindDirectory, &seguepb.Directory{
+		Databases: map[string]*seguepb.Database{"shop": {Id: 2}}, LastDatabaseId: 2,
+	}, 2)
+	for database, expected := range map[string]format.Version{"": 1, "shop": 2, "*": 2} {
+		role := &seguepb.Role{Grants: []*seguepb.Grant{{Privilege: "Search", Collection: "*", Database: database}}}
+		record := &seguepb.AccessRecord{Roles: map[string]*seguepb.Role{"reader": role}}
+		requireRecordVersion(t, format.KindAccess, record, expected)
+	}
+}

@@ -29,6 +29,7 @@ func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
 	index := &directoryIndex{
 		names: &seguepb.Directory{
 			Header: directory.GetHeader(), Collections: directory.GetCollections(), Aliases: directory.GetAliases(),
+			Databases: directory.GetDatabases(),
 		},
 		isWritable: make(map[uint64]bool, len(directory.GetCollections())),
 	}

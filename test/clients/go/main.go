@@ -1,7 +1,7 @@
 // Command go checks a cluster with the unmodified Milvus Go client: go ADDRESS COLLECTION. It repeats a step of
 // writes and checked reads until its standard input closes, and prints a line after each step.
-// With the first argument write-commands, it runs the writes of its standard input instead, and with keyed-writes,
-// those of runKeyedWrites.
+// With the first argument write-commands, it runs the writes of its standard input instead, with keyed-writes,
+// those of runKeyedWrites, and with field-types, runFieldTypes.
 package main
 
 import (
@@ -197,6 +197,9 @@ func main() {
 	switch os.Args[1] {
 	case "write-commands":
 		runWriteCommands(os.Args[2], os.Args[3])
+		return
+	case "field-types":
+		runWithTimeout(func(ctx context.Context) { runFieldTypes(ctx, os.Args[2], os.Args[3]) })
 		return
 	case "keyed-writes":
 		runKeyedWrites(os.Args[2], os.Args[3])

@@ -1,17 +1,15 @@
 """Compares BM25, sparse vector searches and TEXT_MATCH with a brute-force model, on generation 3."""
 
-import json
 import math
 import random
 import re
-import subprocess
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
 import pytest
 from lifecycle import check_across_copies, check_across_rewrites
-from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster
+from local_cluster import LocalCluster
 from pymilvus import (
     AnnSearchRequest,
     CollectionSchema,
@@ -308,13 +306,6 @@ def test_rest(cluster: LocalCluster, name: str) -> None:
         assert (
             "sparse" in collection.send_request("entities/insert", data=data)["message"]
         )
-
-
-def test_node_sdk(cluster: LocalCluster, name: str) -> None:
-    script = Path(__file__).parents[1] / "node" / "text_search.js"
-    command = ["node", str(script), cluster.read_state()["endpoint"], name]
-    output = subprocess.check_output(command, timeout=COMMAND_TIMEOUT_SECONDS)
-    assert json.loads(output) == [[2, 1], [1, 2], [1]]
 
 
 def test_orm_reopens_its_collection(

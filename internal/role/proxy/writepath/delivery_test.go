@@ -34,7 +34,7 @@ func (l *unconfirmedLogs) ForgetRequestPrefix(request *wal.Request) { l.noticeLo
 
 // unkeyedWriteService answers each delete with one write that needs a delivery notice.
 type unkeyedWriteService struct {
-	milvuspb.UnimplementedMilvusServiceServer
+	milvusapi.Server
 	writer *Writer
 }
 
