@@ -79,12 +79,28 @@ of at least 0.960. The hypervisor withheld 4 to 6 of the client's 8 cores throug
 | From the signal until `finalize` was accepted | 87 s | 35 s |
 | Conversion stage | 262 s | 337 s |
 
-The restart improved, but the run does not show that it fails no search. It found four more problems, none of them fixed:
+The restart improved, but the run does not show that it fails no search. It found four more problems:
 
 - **The start of the traffic overloads the cluster.** Before audits have lowered the effort from 8, query nodes used 6 to 7.7 of their 8 cores, against 2 to 3 later. For 22 s almost no search was answered in time, although the nodes were
   nearly idle after 12 s. The starved client probably prolonged that; the logs cannot separate the two.
 - **A training has no hedge.** The last one began on a machine that lost 3.7 of 6 cores, and was still reading its sample after 2 minutes. We killed that index node, and another finished it in about 2 minutes.
 - **A load still rewrites each row more than twice.** The load was recognized as one, but the last training came after the splits, and rewrote every row again.
-- **Ejection alternates among proxies on a noisy network.** The leader ejected a proxy 15 times in the first minute, three of the four in turn.
+- **Ejection alternates among proxies on a noisy network.** The leader ejected a proxy 15 times in the first minute, three of the four in turn. [The rule has changed since](../control/slow-machines.md#several-noisy-machines).
 
 Next time, check the client's stolen cores before the traffic starts, and replace that machine.
+
+## Procedure on separate machines
+
+Start the services and the servers. All `bench` commands need the same `--seed` and rows.
+
+```sh
+rows="--endpoint HOST:PORT --seed 7 --rows 101000000 --timeout 1h"
+segue-dev bench $rows --load-part 1/4    # and 2/4 to 4/4, each on another machine
+segue-dev serve-echo --listen HOST:PORT                                   # on each query machine
+segue-dev serve-echo --listen HOST:PORT --backends HOST:PORT,... --fan-out 6    # on each proxy machine
+segue-dev bench $rows --reuse-load --recall-samples 150 --echo HOST:PORT,... --watch-upgrade
+```
+
+`--reuse-load` refuses rows that lack a part or that a run has changed, so only runs with `--write-rate 0` can be repeated. It keeps the collections.
+`--echo` names the echo servers of the proxy machines. Each answers after `--fan-out` query machines have, which gives the latency of a search that does no work.
+`bench` does not measure the CPU time of remote servers; read `process_cpu_seconds_total` from their metrics.

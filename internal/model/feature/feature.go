@@ -41,6 +41,8 @@ const (
 	Rehearsal
 	// Downgrade is the knowledge of a downgrading gate, and a log owner's refusal of newer records.
 	Downgrade
+	// PartitionedRuns is the field RewriteTask.partition_depth.
+	PartitionedRuns
 	// SparseSearch is sparse vector fields, BM25 functions and TEXT_MATCH.
 	SparseSearch
 )
@@ -76,6 +78,7 @@ var definitions = []struct {
 	{CompoundSearch, "compound_search", 0},
 	{Rehearsal, "rehearsal", 0},
 	{Downgrade, "downgrade", 0},
+	{PartitionedRuns, "partitioned_runs", 0},
 	{SparseSearch, "sparse_search", 3},
 }
 
