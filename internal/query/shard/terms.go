@@ -9,9 +9,11 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/text"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // termColumn is the column whose inverted index serves the searches of a sparse vector field.
@@ -49,7 +51,8 @@ func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 		if target.Terms[source.columnIndex] != nil {
 			continue
 		}
-		err := memory.RunAllocation(ctx, memory.Essential, text.EstimateBuildBytes(values), func() error {
+		demandBytes := text.EstimateBuildBytes(source.analyzer, values, &checkpoint)
+		err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
 			target.Terms[source.columnIndex] = text.BuildIndex(source.analyzer, values, &checkpoint)
 			target.VerifyColumn(source.columnIndex, &checkpoint)
 			return checkpoint.Err()
@@ -59,6 +62,34 @@ func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 		}
 	}
 	return nil
+}
+
+// EstimateTermBytes returns about what the terms of batch add to CountUnflushedBytes. If all are distinct, that is
+// many times EstimateBatchBytes.
+func (r *Replica) EstimateTermBytes(batch wal.Batch) (byteCount int64) {
+	// A smaller batch adds at most 3 MiB, and usually has the factor of repeated terms.
+	const minSampledBytes, usualFactor = 64 << 10, 2
+	sources := listTermColumns(r.config.Schema)
+	if len(sources) == 0 {
+		return 0
+	}
+	if batchBytes := EstimateBatchBytes(batch); batchBytes < minSampledBytes {
+		return usualFactor * batchBytes
+	}
+	columns := make([]column.Column, len(sources))
+	for _, entry := range batch.Entries {
+		// Apply reports an invalid entry.
+		mutation, _ := r.decodeEntry(entry, batch.EndSequence)
+		for index, source := range sources {
+			for row := 0; source.columnIndex < len(mutation.Rows) && row < mutation.Rows.Len(); row++ {
+				columns[index].Append(mutation.Rows[source.columnIndex].Bytes(row))
+			}
+		}
+	}
+	for index, source := range sources {
+		byteCount += int64(text.EstimateGrowthBytes(source.analyzer, &columns[index]))
+	}
+	return byteCount
 }
 
 // CountLiveTerms returns the number of terms in the live texts of a column of Terms.

@@ -91,6 +91,7 @@ func (c *component) requestFlush(collectionID uint64) {
 func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
 	byteCount := shard.EstimateBatchBytes(batch)
 	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
+	byteCount += held.shard.EstimateTermBytes(batch)
 	if byteCount > 0 && max(l.unmeasuredBytes.Add(byteCount), growthBytes) >= measurementStepBytes {
 		defer syncutil.Notify(l.changes)
 		if !l.reserveCapacity(held, byteCount, growthBytes) {
@@ -141,6 +142,10 @@ func (l *unflushedLimiter) checkCapacity(held *replica, byteCount int64) (hasCap
 		return false
 	}
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
+	// The terms of a batch can take many times its size.
+	if byteCount > limitBytes && l.budget.CheckCapacity(memory.Essential, byteCount) != nil {
+		return false
+	}
 	reservedBytes := l.reservedBytes.Load()
 	totalBytes := reservedBytes
 	for _, other := range replicas {

@@ -27,7 +27,7 @@ func (t *Table) EstimateBuildBytes(target IndexTarget) int {
 	values, source := &t.Columns[target.source.columnIndex], target.source
 	switch {
 	case source.key.isElements && source.analyzer != nil:
-		return text.EstimateBuildBytes(values)
+		return text.EstimateBuildBytes(source.analyzer, values, nil)
 	case source.key.isElements:
 		stride, elementCount := values.Len()/sampleRowCount+1, 0
 		for row := 0; row < values.Len(); row += stride {

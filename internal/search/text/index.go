@@ -186,13 +186,6 @@ func ConvertSparseVector(vector []byte) *seguepb.SparseQuery {
 	return query
 }
 
-// EstimateBuildBytes returns about the most memory that BuildIndex takes at a time.
-func EstimateBuildBytes(values *column.Column) int {
-	// A word of 6 bytes is in two postings of 8 bytes. The rest is for the dictionary.
-	const valueFactor, rowBytes = 4, 12
-	return valueFactor*values.CountValueBytes() + rowBytes*values.Len()
-}
-
 // BuildIndex indexes the texts of values with analyzer, or their sparse vectors if that is nil. The index does not alias
 // values. It is nil if checkpoint has stopped.
 func BuildIndex(analyzer *seguepb.Analyzer, values *column.Column, checkpoint *preempt.Checkpoint) *Index {
@@ -285,15 +278,13 @@ func NewGrowingIndex(analyzer *seguepb.Analyzer) *Index {
 
 // AppendRows indexes the rows of values that a growing index lacks.
 func (x *Index) AppendRows(values *column.Column) {
-	// A posting is counted with the spare capacity of its list.
-	const termBytes, postingBytes, rowBytes = 128, 12, 12
 	var postings []termPosting
 	for row := len(x.lengthSums) - 1; row < values.Len(); row++ {
 		x.mutex.Lock()
 		postings = x.reader.readRow(postings, x, values.Bytes(row))
 		newTermCount := len(x.termIDs) - len(x.lists)
 		x.lists = append(x.lists, make([]postingList, newTermCount)...)
-		x.grownBytes.Add(int64(newTermCount*termBytes + len(postings)*postingBytes + rowBytes))
+		x.grownBytes.Add(int64(newTermCount*growingTermBytes + len(postings)*growingPostingBytes + rowBytes))
 		for _, posting := range postings {
 			list := &x.lists[posting.termID]
 			list.postings = append(list.postings, Posting{uint32(row), posting.payload})
