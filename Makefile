@@ -40,6 +40,7 @@ test-fast: ## Run the unit and property tests, except those of SLOW_PACKAGES, in
 
 verify: build ## Check the promises under faults, with fresh seeds; see docs/reference/guarantees.md.
 	bin/segue-dev verify $(VERIFY_FLAGS)
+	bin/segue-dev verify --features --duration 30s
 
 verify-secure: build ## Run one seed of verify with tokens and TLS.
 	bin/segue-dev verify --secure --duration 30s

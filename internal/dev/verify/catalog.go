@@ -21,9 +21,18 @@ func (c *client) createCollection(ctx context.Context, t table, shardCount int) 
 	if err != nil {
 		return err
 	}
-	_, err = callMethod(ctx, c, nil, milvuspb.MilvusServiceClient.CreateIndex, &milvuspb.CreateIndexRequest{
+	if t.hasFeatures {
+		if err := c.createIndex(ctx, t, halfField); err != nil {
+			return err
+		}
+	}
+	return c.createIndex(ctx, t, vectorField)
+}
+
+func (c *client) createIndex(ctx context.Context, t table, fieldName string) error {
+	_, err := callMethod(ctx, c, nil, milvuspb.MilvusServiceClient.CreateIndex, &milvuspb.CreateIndexRequest{
 		CollectionName: t.name,
-		FieldName:      vectorField,
+		FieldName:      fieldName,
 		ExtraParams: []*commonpb.KeyValuePair{
 			{Key: "index_type", Value: "AUTOINDEX"},
 			{Key: "metric_type", Value: "L2"},

@@ -57,6 +57,10 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	if r.config.OutageDuration > 0 {
 		config.Generation += uint32(r.config.Seed % 2)
 	}
+	if r.config.Features {
+		config.Generation = localcluster.LatestGeneration
+		r.finalizeRequested.Store(true)
+	}
 	if logCount := 1 + random.IntN(4); config.LogCount == 0 {
 		config.LogCount = logCount
 	}

@@ -104,7 +104,7 @@ func (t table) decodeHits(query []float32, results *schemapb.SearchResultData) (
 	if err != nil {
 		return nil, err
 	}
-	return rows, checkScores(query, rows, results.GetScores())
+	return rows, checkScores(query, rows, results.GetScores(), getVector)
 }
 
 func (c *client) searchRows(

@@ -46,6 +46,10 @@ func (w *workload) readRange(
 	ctx context.Context, random *rand.Rand, c *collection, strong bool, firstSlot, endSlot int64,
 ) {
 	operation, filter := newScan(c.name, strong, firstSlot, endSlot), formatRangeFilter(firstSlot, endSlot)
+	if c.hasFeatures && random.IntN(2) == 0 {
+		w.readRangeByFeature(ctx, random, c.table, operation)
+		return
+	}
 	switch random.IntN(5) {
 	case 0, 1:
 		// The limit leaves room for a duplicate.

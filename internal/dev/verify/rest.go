@@ -100,6 +100,9 @@ func (c *restClient) putRows(ctx context.Context, t table, operation *history.Op
 			slotField: row.Slot, versionField: row.Version,
 			payloadField: t.getPayload(row.Version), vectorField: getVector(row.Version),
 		}
+		if t.hasFeatures {
+			addFeatureMembers(object, row)
+		}
 		switch t.keyType {
 		case int64Key:
 			object[keyField] = row.Slot
@@ -200,6 +203,9 @@ func (c *restClient) searchRows(
 ) error {
 	parameters := newReadParameters(t, operation, filter)
 	parameters["data"], parameters["limit"] = [][]float32{query}, operation.Limit
+	if t.hasFeatures {
+		parameters["annsField"] = vectorField
+	}
 	var objects []restRow
 	if err := c.callAction(ctx, operation, "search", parameters, &objects); err != nil {
 		return err
@@ -209,5 +215,5 @@ func (c *restClient) searchRows(
 		return err
 	}
 	operation.Rows = rows
-	return checkScores(query, rows, scores)
+	return checkScores(query, rows, scores, getVector)
 }

@@ -44,6 +44,8 @@ type table struct {
 	keyType keyType
 	// hasLargeRows selects payloads of about largePayloadBytes.
 	hasLargeRows bool
+	// hasFeatures adds the fields of features.go, which need generation 3.
+	hasFeatures bool
 }
 
 func getVector(version int64) []float32 {
@@ -83,7 +85,7 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 	if t.keyType == stringKey {
 		key.DataType, key.TypeParams = schemapb.DataType_VarChar, maxLength
 	}
-	return &schemapb.CollectionSchema{Name: t.name, Fields: []*schemapb.FieldSchema{
+	collection := &schemapb.CollectionSchema{Name: t.name, Fields: []*schemapb.FieldSchema{
 		key,
 		{Name: slotField, DataType: schemapb.DataType_Int64},
 		{Name: versionField, DataType: schemapb.DataType_Int64},
@@ -94,6 +96,10 @@ func (t table) buildSchema() *schemapb.CollectionSchema {
 			TypeParams: []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(dimension)}},
 		},
 	}}
+	if t.hasFeatures {
+		addFeatureFields(collection)
+	}
+	return collection
 }
 
 func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
@@ -126,6 +132,9 @@ func (t table) encodeRows(rows []history.Row) []*schemapb.FieldData {
 				Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
 			}},
 		},
+	}
+	if t.hasFeatures {
+		columns = append(columns, encodeFeatureColumns(rows)...)
 	}
 	switch t.keyType {
 	case int64Key:
@@ -225,7 +234,7 @@ func storeAutoIDs(rows []history.Row, autoIDs []int64) error {
 }
 
 // checkScores requires the exact squared distances of the rows, in ascending order.
-func checkScores(query []float32, rows []history.Row, scores []float32) error {
+func checkScores(query []float32, rows []history.Row, scores []float32, getStoredVector func(version int64) []float32) error {
 	if len(scores) != len(rows) || !slices.IsSorted(scores) {
 		return fmt.Errorf(
 			"%w: %d rows have %d scores, with sorted=%t",
@@ -237,7 +246,7 @@ func checkScores(query []float32, rows []history.Row, scores []float32) error {
 	}
 	for i, row := range rows {
 		var expected float32
-		for j, component := range getVector(row.Version) {
+		for j, component := range getStoredVector(row.Version) {
 			expected += (component - query[j]) * (component - query[j])
 		}
 		if tolerance := 1e-3 + 1e-4*expected; !(scores[i] >= expected-tolerance && scores[i] <= expected+tolerance) {

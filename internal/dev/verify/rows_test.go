@@ -23,8 +23,8 @@ func TestDecodeRowsDetectsFieldsOfAnotherRow(t *testing.T) {
 
 func TestCheckScoresRequiresExactSortedDistances(t *testing.T) {
 	query, rows := getVector(1), []history.Row{{Version: 1}, {Version: 1}}
-	require.NoError(t, checkScores(query, rows, []float32{0, 0}))
+	require.NoError(t, checkScores(query, rows, []float32{0, 0}, getVector))
 	for _, scores := range [][]float32{{0}, {0, 0.1}, {1e-4, 0}} {
-		require.ErrorIs(t, checkScores(query, rows, scores), errWrongContent)
+		require.ErrorIs(t, checkScores(query, rows, scores, getVector), errWrongContent)
 	}
 }

@@ -53,6 +53,8 @@ type Config struct {
 	OutageDuration time.Duration
 	// Downgrade follows the upgrade with a downgrade, and a restart on the old binaries.
 	Downgrade bool
+	// Features replaces the upgrade by a cluster of generation 3, whose collections use its features.
+	Features bool
 	// Faults restricts the faults to these names of ListFaults.
 	Faults []string
 	// FaultRoles restricts the faults that select nodes by role to these roles.
@@ -106,6 +108,8 @@ func (c *Config) applyDefaults() error {
 			c.WriteRate,
 			c.ReadRate,
 		)
+	case c.Downgrade && c.Features:
+		return errors.New("generation 3, which the features need, has no downgrade")
 	case c.Downgrade && (len(c.Endpoints) > 0 || c.OutageDuration > 0):
 		return errors.New("a downgrade needs the upgrade of a local cluster, but an endpoint or an outage is given")
 	case len(c.Endpoints) > 0 && (c.OutageDuration > 0 || len(c.Faults) > 0):
@@ -272,8 +276,11 @@ func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
 		return nil
 	}
 	group.Go(func() { r.watchGate(background) })
-	group.Go(func() { r.exerciseRehearsals(background, rand.New(rand.NewPCG(r.config.Seed, 7003))) })
 	group.Go(func() { r.exerciseBackups(background, rand.New(rand.NewPCG(r.config.Seed, 7001))) })
+	if r.config.Features {
+		return r.runStage(ctx, "generation 3", r.config.Duration, nil)
+	}
+	group.Go(func() { r.exerciseRehearsals(background, rand.New(rand.NewPCG(r.config.Seed, 7003))) })
 	return r.runUpgrade(ctx, random)
 }
 

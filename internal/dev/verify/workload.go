@@ -72,6 +72,7 @@ func (w *workload) loadCollections(ctx context.Context, random *rand.Rand) error
 		if i == config.CollectionCount {
 			c.keyType, w.scripted = int64Key, c
 		}
+		c.hasFeatures = config.Features && c != w.scripted
 		shardCount := config.ShardCount
 		if shardCount == 0 {
 			shardCount = 1 + random.IntN(3)
