@@ -15,18 +15,54 @@ import (
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
-// createSparseCollection returns the reason of a refusal, or "".
-func (r *releaseTest) createSparseCollection() string {
-	encoded, err := proto.Marshal(&schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{
-		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
+// useFeatures makes one call for each stored feature of generation 3, and returns the reasons of the refusals.
+func (r *releaseTest) useFeatures() (reasons []string) {
+	client := r.collections[0].client
+	addReason := func(status *commonpb.Status, err error) {
+		require.NoError(r.t, err)
+		if status.GetCode() != 0 {
+			reasons = append(reasons, status.GetReason())
+		}
+	}
+	dimension := []*commonpb.KeyValuePair{{Key: "dim", Value: "2"}}
+	for _, field := range []*schemapb.FieldSchema{
 		{Name: "sparse", DataType: schemapb.DataType_SparseFloatVector},
-	}})
-	require.NoError(r.t, err)
-	var status *commonpb.Status
-	status, err = r.collections[0].client.CreateCollection(
-		r.ctx, &milvuspb.CreateCollectionRequest{CollectionName: "sparse", Schema: encoded})
-	require.NoError(r.t, err)
-	return status.GetReason()
+		{Name: "float16", DataType: schemapb.DataType_Float16Vector, TypeParams: dimension},
+		{Name: "bfloat16", DataType: schemapb.DataType_BFloat16Vector, TypeParams: dimension},
+		{Name: "text", DataType: schemapb.DataType_VarChar, TypeParams: []*commonpb.KeyValuePair{
+			{Key: "max_length", Value: "9"}, {Key: "enable_analyzer", Value: "true"}, {Key: "enable_match", Value: "true"},
+		}},
+	} {
+		encoded, err := proto.Marshal(&schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{
+			{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
+			{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: dimension},
+			field,
+		}})
+		require.NoError(r.t, err)
+		addReason(client.CreateCollection(r.ctx,
+			&milvuspb.CreateCollectionRequest{CollectionName: field.GetName(), Schema: encoded}))
+	}
+	addReason(client.CreateDatabase(r.ctx, &milvuspb.CreateDatabaseRequest{DbName: "shop"}))
+	return reasons
+}
+
+func (r *releaseTest) requireFeaturesRefused(generation uint32) {
+	const featureCount = 5
+	reasons := r.useFeatures()
+	require.Len(r.t, reasons, featureCount)
+	for _, reason := range reasons {
+		require.Contains(r.t, reason, fmt.Sprint("the cluster writes generation ", generation))
+		require.Contains(r.t, reason, "run `seguectl upgrade finalize`")
+	}
+}
+
+// requirePreviousToolsRefuse shows that the previous seguectl misreads no record that uses generation 3.
+func (r *releaseTest) requirePreviousToolsRefuse() {
+	r.seguectlDirectory = r.previousDirectory
+	defer func() { r.seguectlDirectory = "" }()
+	output, err := r.trySeguectl("check")
+	require.Error(r.t, err)
+	require.Contains(r.t, output, "unsupported format version")
 }
 
 func TestPreviousReleaseUpgradesToGeneration3UnderLoad(t *testing.T) {
@@ -39,19 +75,34 @@ func TestPreviousReleaseUpgradesToGeneration3UnderLoad(t *testing.T) {
 				Until:           localcluster.StageRestarted,
 			}
 			r.runUnderLoad("restarted", func() error { return r.Upgrade(r.ctx, options) })
-			require.Contains(t, r.createSparseCollection(), "run `seguectl upgrade finalize`")
+			r.requireFeaturesRefused(generation)
 			r.runUnderLoad("rolled back", func() error { return r.Rollback(r.ctx, options) })
 			r.requireServer(r.previousDirectory, generation)
 
 			options.Until = localcluster.StageConverted
 			r.runUnderLoad("upgraded", func() error { return r.Upgrade(r.ctx, options) })
-			require.Empty(t, r.createSparseCollection())
+			require.Empty(t, r.useFeatures())
 			require.ErrorIs(t, r.Rollback(r.ctx, options), admin.ErrRefused)
 			require.Equal(t, r.previousDirectory, filepath.Dir(r.readState().Config.Binaries[generation]))
 			r.requireNodeRefused(generation, "committed to generation 3")
+			r.requirePreviousToolsRefuse()
 			r.checkBucket()
 		})
 	}
+}
+
+func TestProxyNamesTheRemedyWhileThePreviousReleaseLeads(t *testing.T) {
+	directory := getPreviousDirectory(t)
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.Generation = localcluster.NewGeneration
+	config.Binaries = map[uint32]string{config.Generation: filepath.Join(directory, serverNames[config.Generation])}
+	r := &releaseTest{testCluster: startCluster(t, config)}
+	r.collections = append(r.collections, r.createCollection("items", 1))
+	options := localcluster.NodeOptions{Generation: localcluster.LatestGeneration}
+	require.NoError(t, r.RestartNode(r.ctx, "proxy-1", options))
+	r.collections[0] = r.collections[0].copyModel(r.testCluster, "items")
+	r.requireFeaturesRefused(localcluster.NewGeneration)
 }
 
 func TestFirstUseOfAFeatureCommitsGeneration3WithoutARewrite(t *testing.T) {
@@ -62,13 +113,18 @@ func TestFirstUseOfAFeatureCommitsGeneration3WithoutARewrite(t *testing.T) {
 	items.writeRows(500)
 	items.flush()
 	segments := items.listSegments()
-	require.Contains(t, r.createSparseCollection(), "the cluster writes generation 2")
+	r.requireFeaturesRefused(localcluster.NewGeneration)
 	options := localcluster.UpgradeOptions{Generation: localcluster.LatestGeneration}
 	require.NoError(t, r.Upgrade(r.ctx, options))
-	require.Empty(t, r.createSparseCollection())
+	require.Empty(t, r.useFeatures())
 	r.requireNodeRefused(localcluster.NewGeneration, "committed to generation 3")
 	for index, segment := range items.listSegments() {
 		require.Equal(t, segments[index].GetId(), segment.GetId())
 	}
 	items.checkRows()
+	for _, target := range []string{"--to=1", "--to=2"} {
+		output, err := r.trySeguectl("downgrade", target, "--yes")
+		require.Error(t, err)
+		require.Contains(t, output, "committed to generation 3, and only generation 2 has a downgrade")
+	}
 }

@@ -54,10 +54,20 @@ func getHalfVector(version int64) []float32 {
 }
 
 func addFeatureFields(collection *schemapb.CollectionSchema) {
-	collection.Fields = append(collection.Fields,
-		&schemapb.FieldSchema{Name: textField, DataType: schemapb.DataType_VarChar, TypeParams: []*commonpb.KeyValuePair{
-			{Key: "max_length", Value: "128"}, {Key: "enable_analyzer", Value: "true"}, {Key: "enable_match", Value: "true"},
-		}},
+	collection.Fields = append(
+		collection.Fields,
+		&schemapb.FieldSchema{
+			Name:     textField,
+			DataType: schemapb.DataType_VarChar,
+			TypeParams: []*commonpb.KeyValuePair{
+				{
+					Key:   "max_length",
+					Value: "128",
+				},
+				{Key: "enable_analyzer", Value: "true"},
+				{Key: "enable_match", Value: "true"},
+			},
+		},
 		&schemapb.FieldSchema{Name: termsField, DataType: schemapb.DataType_SparseFloatVector},
 		&schemapb.FieldSchema{Name: sparseField, DataType: schemapb.DataType_SparseFloatVector},
 		&schemapb.FieldSchema{Name: halfField, DataType: schemapb.DataType_Float16Vector,
@@ -109,15 +119,22 @@ func (w *workload) drawFeatureSearch(random *rand.Rand, slots []history.Row) fea
 	query := w.drawQuery(random)
 	return drawElement(random,
 		featureSearch{
-			termsField, "", newPlaceholder(commonpb.PlaceholderType_VarChar, []byte(formatSlotTerms(slots))), checkTermScores,
+			termsField,
+			"",
+			newPlaceholder(commonpb.PlaceholderType_VarChar, []byte(formatSlotTerms(slots))),
+			checkTermScores,
 		},
 		featureSearch{
 			sparseField, "", newPlaceholder(commonpb.PlaceholderType_SparseFloatVector, encodeSparseVector(slots)),
 			checkSparseScores,
 		},
 		featureSearch{
-			halfField, formatMatchFilter(slots), newPlaceholder(commonpb.PlaceholderType_FloatVector, column.Cast[byte](query)),
-			func(rows []history.Row, scores []float32) error { return checkScores(query, rows, scores, getHalfVector) },
+			halfField,
+			formatMatchFilter(slots),
+			newPlaceholder(commonpb.PlaceholderType_FloatVector, column.Cast[byte](query)),
+			func(rows []history.Row, scores []float32) error {
+				return checkScores(query, rows, scores, getHalfVector)
+			},
 		})
 }
 
@@ -154,12 +171,16 @@ func (w *workload) readRangeByFeature(ctx context.Context, random *rand.Rand, t 
 	}
 	search := w.drawFeatureSearch(random, slots)
 	// The limit leaves room for a duplicate.
-	operation.Kind, operation.Limit, operation.Detail = history.KindSearch, int64(len(slots))+1, "Search of "+search.field
+	operation.Kind, operation.Limit, operation.Detail = history.KindSearch, int64(
+		len(slots),
+	)+1, "Search of "+search.field
 	_ = w.recordRequest(operation, func() error { return w.client.searchFeature(ctx, t, operation, search) })
 }
 
 func (c *client) searchFeature(ctx context.Context, t table, operation *history.Operation, search featureSearch) error {
-	group, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{search.placeholder}})
+	group, err := proto.Marshal(
+		&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{search.placeholder}},
+	)
 	if err != nil {
 		return err
 	}

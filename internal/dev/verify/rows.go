@@ -234,7 +234,12 @@ func storeAutoIDs(rows []history.Row, autoIDs []int64) error {
 }
 
 // checkScores requires the exact squared distances of the rows, in ascending order.
-func checkScores(query []float32, rows []history.Row, scores []float32, getStoredVector func(version int64) []float32) error {
+func checkScores(
+	query []float32,
+	rows []history.Row,
+	scores []float32,
+	getStoredVector func(version int64) []float32,
+) error {
 	if len(scores) != len(rows) || !slices.IsSorted(scores) {
 		return fmt.Errorf(
 			"%w: %d rows have %d scores, with sorted=%t",

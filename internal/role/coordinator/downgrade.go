@@ -23,13 +23,15 @@ func (c *coordinator) Downgrade(
 	ctx context.Context,
 	request *seguepb.DowngradeRequest,
 ) (*seguepb.ClusterStatus, error) {
-	if target := request.GetTargetGeneration(); target != gate.DowngradeTarget && !request.GetCancel() {
-		return nil, status.Errorf(codes.InvalidArgument,
-			"the target generation of the downgrade is %d, expected %d", target, gate.DowngradeTarget)
-	}
 	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
 		if request.GetCancel() {
 			return t.upgrader.cancelDowngrade(ctx)
+		}
+		// A later generation has no downgrade to any target, which beginDowngrade explains.
+		if target := request.GetTargetGeneration(); target != gate.DowngradeTarget &&
+			t.upgrader.keeper.GetWriteGeneration() <= gate.DowngradeTarget+1 {
+			return status.Errorf(codes.InvalidArgument,
+				"the target generation of the downgrade is %d, expected %d", target, gate.DowngradeTarget)
 		}
 		return t.upgrader.beginDowngrade(ctx, request.GetDryRun())
 	})
@@ -69,7 +71,9 @@ func listDowngradeBlockers(current *seguepb.Gate, registrations []*seguepb.NodeR
 		return nil
 	case generation != gate.DowngradeTarget+1:
 		return []string{
-			fmt.Sprintf("the cluster writes generation %d, expected %d", generation, gate.DowngradeTarget+1),
+			fmt.Sprintf("the cluster has committed to generation %d, and only generation %d has a downgrade; "+
+				"restore a backup of an earlier generation, or export the collections and import them into a new cluster",
+				generation, gate.DowngradeTarget+1),
 		}
 	}
 	for _, node := range registrations {

@@ -55,7 +55,13 @@ func TestMemoryEstimatesHoldForAnyShareOfDistinctTerms(t *testing.T) {
 			})
 			buildRatio := float64(EstimateBuildBytes(analyzer, &values, nil)) / float64(builtBytes)
 			growthRatio := float64(EstimateGrowthBytes(analyzer, &values)) / float64(grownBytes)
-			t.Logf("%s, text %t: estimate/actual is %.2f built, %.2f grown", name, analyzer != nil, buildRatio, growthRatio)
+			t.Logf(
+				"%s, text %t: estimate/actual is %.2f built, %.2f grown",
+				name,
+				analyzer != nil,
+				buildRatio,
+				growthRatio,
+			)
 			for _, ratio := range []float64{buildRatio, growthRatio} {
 				require.Greater(t, ratio, 0.8, name)
 				require.Less(t, ratio, 4.0, name)
