@@ -98,6 +98,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [A rehearsal is a short conversion](control/rehearsal.md)
 - [Which releases run beside this one](control/supported-releases.md)
 - [One rollout procedure for every platform](control/rollout.md)
+- [Added fields, partitions and TTL](control/schema-changes.md)
 - [Slow machines](control/slow-machines.md)
 - [Throttle](control/throttle.md)
 - [Undrop](control/undrop.md)

@@ -468,6 +468,8 @@ type Directory struct {
 	// Collection IDs are never reused.
 	LastCollectionId uint64               `protobuf:"varint,5,opt,name=last_collection_id,json=lastCollectionId,proto3" json:"last_collection_id,omitempty"`
 	Snapshots        map[string]*Snapshot `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By collection ID: the lowest Schema.epoch with which an append may be built. The record is swapped first.
+	SchemaEpochs map[uint64]uint64 `protobuf:"bytes,7,rep,name=schema_epochs,json=schemaEpochs,proto3" json:"schema_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The databases besides "default". The name of a collection or an alias in one starts with its name and a period.
 	Databases      map[string]*Database `protobuf:"bytes,30,rep,name=databases,proto3" json:"databases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	LastDatabaseId uint64               `protobuf:"varint,31,opt,name=last_database_id,json=lastDatabaseId,proto3" json:"last_database_id,omitempty"`
@@ -543,6 +545,13 @@ func (x *Directory) GetLastCollectionId() uint64 {
 func (x *Directory) GetSnapshots() map[string]*Snapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Directory) GetSchemaEpochs() map[uint64]uint64 {
+	if x != nil {
+		return x.SchemaEpochs
 	}
 	return nil
 }
@@ -636,6 +645,8 @@ type CollectionRecord struct {
 	// Settings of the client protocol that storage does not interpret.
 	Attributes    map[string][]byte `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	CreatedUnixMs int64             `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// Absent until a partition is dropped or a TTL is set.
+	RowRemoval    *RowRemoval `protobuf:"bytes,21,opt,name=row_removal,json=rowRemoval,proto3" json:"row_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +737,78 @@ func (x *CollectionRecord) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *CollectionRecord) GetRowRemoval() *RowRemoval {
+	if x != nil {
+		return x.RowRemoval
+	}
+	return nil
+}
+
+// Rows of dropped partitions and expired rows are removed without tombstones. Replicas treat them as deleted, and
+// rewrites omit them.
+type RowRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases whenever more rows may be removed.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A row with a lower write time is removed. It never decreases.
+	CutoffUnixMs int64 `protobuf:"varint,2,opt,name=cutoff_unix_ms,json=cutoffUnixMs,proto3" json:"cutoff_unix_ms,omitempty"`
+	// The time from which the cutoff follows. It advances at about the rate of the leader's monotonic clock, at most.
+	ClockUnixMs   int64 `protobuf:"varint,3,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowRemoval) Reset() {
+	*x = RowRemoval{}
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowRemoval) ProtoMessage() {}
+
+func (x *RowRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowRemoval.ProtoReflect.Descriptor instead.
+func (*RowRemoval) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RowRemoval) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RowRemoval) GetCutoffUnixMs() int64 {
+	if x != nil {
+		return x.CutoffUnixMs
+	}
+	return 0
+}
+
+func (x *RowRemoval) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the collection and never reused.
@@ -738,7 +821,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +833,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +846,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -803,7 +886,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +898,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +911,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileReference) GetKey() string {
@@ -886,7 +969,7 @@ type CodebookReference struct {
 
 func (x *CodebookReference) Reset() {
 	*x = CodebookReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +981,7 @@ func (x *CodebookReference) String() string {
 func (*CodebookReference) ProtoMessage() {}
 
 func (x *CodebookReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +994,7 @@ func (x *CodebookReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookReference.ProtoReflect.Descriptor instead.
 func (*CodebookReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CodebookReference) GetId() uint64 {
@@ -986,7 +1069,7 @@ type IndexReference struct {
 
 func (x *IndexReference) Reset() {
 	*x = IndexReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1081,7 @@ func (x *IndexReference) String() string {
 func (*IndexReference) ProtoMessage() {}
 
 func (x *IndexReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1094,7 @@ func (x *IndexReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReference.ProtoReflect.Descriptor instead.
 func (*IndexReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexReference) GetFieldId() uint32 {
@@ -1073,13 +1156,17 @@ type Segment struct {
 	// Segments of one sorted run share this ID. Those with the same range hold disjoint list ranges.
 	RunId         string `protobuf:"bytes,7,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The RowRemoval.revision of its task, or 1 less if that is a flush which has kept a removed row.
+	RemovalRevision uint64 `protobuf:"varint,9,opt,name=removal_revision,json=removalRevision,proto3" json:"removal_revision,omitempty"`
+	// How many of the schema's added fields the files have. A repair needs it to write the same bytes again.
+	AddedFieldCount uint32 `protobuf:"varint,10,opt,name=added_field_count,json=addedFieldCount,proto3" json:"added_field_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1178,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1191,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Segment) GetId() string {
@@ -1163,6 +1250,20 @@ func (x *Segment) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Segment) GetRemovalRevision() uint64 {
+	if x != nil {
+		return x.RemovalRevision
+	}
+	return 0
+}
+
+func (x *Segment) GetAddedFieldCount() uint32 {
+	if x != nil {
+		return x.AddedFieldCount
+	}
+	return 0
+}
+
 type TombstoneFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileReference         `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1175,7 +1276,7 @@ type TombstoneFile struct {
 
 func (x *TombstoneFile) Reset() {
 	*x = TombstoneFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1288,7 @@ func (x *TombstoneFile) String() string {
 func (*TombstoneFile) ProtoMessage() {}
 
 func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1301,7 @@ func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneFile.ProtoReflect.Descriptor instead.
 func (*TombstoneFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TombstoneFile) GetFile() *FileReference {
@@ -1236,7 +1337,7 @@ type ShardContents struct {
 
 func (x *ShardContents) Reset() {
 	*x = ShardContents{}
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1349,7 @@ func (x *ShardContents) String() string {
 func (*ShardContents) ProtoMessage() {}
 
 func (x *ShardContents) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1362,7 @@ func (x *ShardContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardContents.ProtoReflect.Descriptor instead.
 func (*ShardContents) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardContents) GetSegments() []*Segment {
@@ -1297,7 +1398,7 @@ type RetiredFile struct {
 
 func (x *RetiredFile) Reset() {
 	*x = RetiredFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1410,7 @@ func (x *RetiredFile) String() string {
 func (*RetiredFile) ProtoMessage() {}
 
 func (x *RetiredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1423,7 @@ func (x *RetiredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredFile.ProtoReflect.Descriptor instead.
 func (*RetiredFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetiredFile) GetKey() string {
@@ -1363,7 +1464,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1476,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1489,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Manifest) GetHeader() *RecordHeader {
@@ -1448,7 +1549,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1561,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1574,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1529,7 +1630,7 @@ type NameHistory struct {
 
 func (x *NameHistory) Reset() {
 	*x = NameHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1642,7 @@ func (x *NameHistory) String() string {
 func (*NameHistory) ProtoMessage() {}
 
 func (x *NameHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1655,7 @@ func (x *NameHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameHistory.ProtoReflect.Descriptor instead.
 func (*NameHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameHistory) GetHeader() *RecordHeader {
@@ -1583,7 +1684,7 @@ type NameRelease struct {
 
 func (x *NameRelease) Reset() {
 	*x = NameRelease{}
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1696,7 @@ func (x *NameRelease) String() string {
 func (*NameRelease) ProtoMessage() {}
 
 func (x *NameRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1709,7 @@ func (x *NameRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRelease.ProtoReflect.Descriptor instead.
 func (*NameRelease) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NameRelease) GetName() string {
@@ -1636,7 +1737,7 @@ type CallHistory struct {
 
 func (x *CallHistory) Reset() {
 	*x = CallHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1749,7 @@ func (x *CallHistory) String() string {
 func (*CallHistory) ProtoMessage() {}
 
 func (x *CallHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1762,7 @@ func (x *CallHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallHistory.ProtoReflect.Descriptor instead.
 func (*CallHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallHistory) GetHeader() *RecordHeader {
@@ -1690,7 +1791,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1803,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1816,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccessRecord) GetHeader() *RecordHeader {
@@ -1750,7 +1851,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1863,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1876,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *User) GetPasswordHash() []byte {
@@ -1801,7 +1902,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1914,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1927,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Role) GetGrants() []*Grant {
@@ -1850,7 +1951,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1963,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1976,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetPrivilege() string {
@@ -1918,7 +2019,7 @@ type RecordedCall struct {
 
 func (x *RecordedCall) Reset() {
 	*x = RecordedCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2031,7 @@ func (x *RecordedCall) String() string {
 func (*RecordedCall) ProtoMessage() {}
 
 func (x *RecordedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2044,7 @@ func (x *RecordedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
 func (*RecordedCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordedCall) GetId() uint64 {
@@ -2000,7 +2101,7 @@ type LogOwners struct {
 
 func (x *LogOwners) Reset() {
 	*x = LogOwners{}
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2113,7 @@ func (x *LogOwners) String() string {
 func (*LogOwners) ProtoMessage() {}
 
 func (x *LogOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2126,7 @@ func (x *LogOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
 func (*LogOwners) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogOwners) GetHeader() *RecordHeader {
@@ -2053,7 +2154,7 @@ type LogOwner struct {
 
 func (x *LogOwner) Reset() {
 	*x = LogOwner{}
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2166,7 @@ func (x *LogOwner) String() string {
 func (*LogOwner) ProtoMessage() {}
 
 func (x *LogOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2179,7 @@ func (x *LogOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
 func (*LogOwner) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogOwner) GetNodeId() string {
@@ -2106,7 +2207,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2219,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2232,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -2185,14 +2286,15 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrejected_by\x18\x03 \x01(\tR\n" +
 	"rejectedBy\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xdc\x05\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xe6\x06\n" +
 	"\tDirectory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12C\n" +
 	"\vcollections\x18\x02 \x03(\v2!.segue.Directory.CollectionsEntryR\vcollections\x127\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1d.segue.Directory.AliasesEntryR\aaliases\x124\n" +
 	"\x16dropped_collection_ids\x18\x04 \x03(\x04R\x14droppedCollectionIds\x12,\n" +
 	"\x12last_collection_id\x18\x05 \x01(\x04R\x10lastCollectionId\x12=\n" +
-	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x12=\n" +
+	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x12G\n" +
+	"\rschema_epochs\x18\a \x03(\v2\".segue.Directory.SchemaEpochsEntryR\fschemaEpochs\x12=\n" +
 	"\tdatabases\x18\x1e \x03(\v2\x1f.segue.Directory.DatabasesEntryR\tdatabases\x12(\n" +
 	"\x10last_database_id\x18\x1f \x01(\x04R\x0elastDatabaseId\x1a>\n" +
 	"\x10CollectionsEntry\x12\x10\n" +
@@ -2203,7 +2305,10 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\x1aM\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\x1a?\n" +
+	"\x11SchemaEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
 	"\x0eDatabasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xc2\x01\n" +
@@ -2215,7 +2320,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"properties\x1a=\n" +
 	"\x0fPropertiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x03\n" +
 	"\x10CollectionRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
@@ -2226,10 +2331,17 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\a \x03(\v2'.segue.CollectionRecord.AttributesEntryR\n" +
 	"attributes\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x1a=\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x122\n" +
+	"\vrow_removal\x18\x15 \x01(\v2\x11.segue.RowRemovalR\n" +
+	"rowRemoval\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"r\n" +
+	"\n" +
+	"RowRemoval\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
+	"\x0ecutoff_unix_ms\x18\x02 \x01(\x03R\fcutoffUnixMs\x12\"\n" +
+	"\rclock_unix_ms\x18\x03 \x01(\x03R\vclockUnixMs\"Q\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x10\n" +
@@ -2259,7 +2371,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"first_list\x18\x04 \x01(\rR\tfirstList\x12\x19\n" +
 	"\bend_list\x18\x05 \x01(\rR\aendList\x123\n" +
-	"\x16squared_list_row_count\x18\x14 \x01(\x04R\x13squaredListRowCount\"\xb4\x02\n" +
+	"\x16squared_list_row_count\x18\x14 \x01(\x04R\x13squaredListRowCount\"\x8b\x03\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05files\x18\x02 \x03(\v2\x14.segue.FileReferenceR\x05files\x12/\n" +
@@ -2268,7 +2380,10 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x18deletes_applied_sequence\x18\x05 \x01(\x04R\x16deletesAppliedSequence\x12&\n" +
 	"\x05range\x18\x06 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x15\n" +
 	"\x06run_id\x18\a \x01(\tR\x05runId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\"\x85\x01\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x12)\n" +
+	"\x10removal_revision\x18\t \x01(\x04R\x0fremovalRevision\x12*\n" +
+	"\x11added_field_count\x18\n" +
+	" \x01(\rR\x0faddedFieldCount\"\x85\x01\n" +
 	"\rTombstoneFile\x12(\n" +
 	"\x04file\x18\x01 \x01(\v2\x14.segue.FileReferenceR\x04file\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12'\n" +
@@ -2376,7 +2491,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -2387,40 +2502,42 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*Directory)(nil),         // 6: segue.Directory
 	(*Database)(nil),          // 7: segue.Database
 	(*CollectionRecord)(nil),  // 8: segue.CollectionRecord
-	(*Shard)(nil),             // 9: segue.Shard
-	(*FileReference)(nil),     // 10: segue.FileReference
-	(*CodebookReference)(nil), // 11: segue.CodebookReference
-	(*IndexReference)(nil),    // 12: segue.IndexReference
-	(*Segment)(nil),           // 13: segue.Segment
-	(*TombstoneFile)(nil),     // 14: segue.TombstoneFile
-	(*ShardContents)(nil),     // 15: segue.ShardContents
-	(*RetiredFile)(nil),       // 16: segue.RetiredFile
-	(*Manifest)(nil),          // 17: segue.Manifest
-	(*Snapshot)(nil),          // 18: segue.Snapshot
-	(*NameHistory)(nil),       // 19: segue.NameHistory
-	(*NameRelease)(nil),       // 20: segue.NameRelease
-	(*CallHistory)(nil),       // 21: segue.CallHistory
-	(*AccessRecord)(nil),      // 22: segue.AccessRecord
-	(*User)(nil),              // 23: segue.User
-	(*Role)(nil),              // 24: segue.Role
-	(*Grant)(nil),             // 25: segue.Grant
-	(*RecordedCall)(nil),      // 26: segue.RecordedCall
-	(*LogOwners)(nil),         // 27: segue.LogOwners
-	(*LogOwner)(nil),          // 28: segue.LogOwner
-	(*CounterRecord)(nil),     // 29: segue.CounterRecord
-	nil,                       // 30: segue.Directory.CollectionsEntry
-	nil,                       // 31: segue.Directory.AliasesEntry
-	nil,                       // 32: segue.Directory.SnapshotsEntry
-	nil,                       // 33: segue.Directory.DatabasesEntry
-	nil,                       // 34: segue.Database.PropertiesEntry
-	nil,                       // 35: segue.CollectionRecord.AttributesEntry
-	nil,                       // 36: segue.Manifest.SnapshotsEntry
-	nil,                       // 37: segue.AccessRecord.UsersEntry
-	nil,                       // 38: segue.AccessRecord.RolesEntry
-	nil,                       // 39: segue.LogOwners.OwnersEntry
-	(*Schema)(nil),            // 40: segue.Schema
-	(*HashRange)(nil),         // 41: segue.HashRange
-	(Metric)(0),               // 42: segue.Metric
+	(*RowRemoval)(nil),        // 9: segue.RowRemoval
+	(*Shard)(nil),             // 10: segue.Shard
+	(*FileReference)(nil),     // 11: segue.FileReference
+	(*CodebookReference)(nil), // 12: segue.CodebookReference
+	(*IndexReference)(nil),    // 13: segue.IndexReference
+	(*Segment)(nil),           // 14: segue.Segment
+	(*TombstoneFile)(nil),     // 15: segue.TombstoneFile
+	(*ShardContents)(nil),     // 16: segue.ShardContents
+	(*RetiredFile)(nil),       // 17: segue.RetiredFile
+	(*Manifest)(nil),          // 18: segue.Manifest
+	(*Snapshot)(nil),          // 19: segue.Snapshot
+	(*NameHistory)(nil),       // 20: segue.NameHistory
+	(*NameRelease)(nil),       // 21: segue.NameRelease
+	(*CallHistory)(nil),       // 22: segue.CallHistory
+	(*AccessRecord)(nil),      // 23: segue.AccessRecord
+	(*User)(nil),              // 24: segue.User
+	(*Role)(nil),              // 25: segue.Role
+	(*Grant)(nil),             // 26: segue.Grant
+	(*RecordedCall)(nil),      // 27: segue.RecordedCall
+	(*LogOwners)(nil),         // 28: segue.LogOwners
+	(*LogOwner)(nil),          // 29: segue.LogOwner
+	(*CounterRecord)(nil),     // 30: segue.CounterRecord
+	nil,                       // 31: segue.Directory.CollectionsEntry
+	nil,                       // 32: segue.Directory.AliasesEntry
+	nil,                       // 33: segue.Directory.SnapshotsEntry
+	nil,                       // 34: segue.Directory.SchemaEpochsEntry
+	nil,                       // 35: segue.Directory.DatabasesEntry
+	nil,                       // 36: segue.Database.PropertiesEntry
+	nil,                       // 37: segue.CollectionRecord.AttributesEntry
+	nil,                       // 38: segue.Manifest.SnapshotsEntry
+	nil,                       // 39: segue.AccessRecord.UsersEntry
+	nil,                       // 40: segue.AccessRecord.RolesEntry
+	nil,                       // 41: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 42: segue.Schema
+	(*HashRange)(nil),         // 43: segue.HashRange
+	(Metric)(0),               // 44: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -2429,54 +2546,56 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	5,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	4,  // 4: segue.ClusterRecord.conversion_order:type_name -> segue.ConversionOrder
 	1,  // 5: segue.Directory.header:type_name -> segue.RecordHeader
-	30, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	31, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	32, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	33, // 9: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
-	34, // 10: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
-	1,  // 11: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	40, // 12: segue.CollectionRecord.schema:type_name -> segue.Schema
-	9,  // 13: segue.CollectionRecord.shards:type_name -> segue.Shard
-	11, // 14: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	35, // 15: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	41, // 16: segue.Shard.range:type_name -> segue.HashRange
-	42, // 17: segue.CodebookReference.metric:type_name -> segue.Metric
-	10, // 18: segue.CodebookReference.file:type_name -> segue.FileReference
-	10, // 19: segue.IndexReference.file:type_name -> segue.FileReference
-	10, // 20: segue.Segment.files:type_name -> segue.FileReference
-	12, // 21: segue.Segment.indexes:type_name -> segue.IndexReference
-	41, // 22: segue.Segment.range:type_name -> segue.HashRange
-	10, // 23: segue.TombstoneFile.file:type_name -> segue.FileReference
-	13, // 24: segue.ShardContents.segments:type_name -> segue.Segment
-	14, // 25: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
-	1,  // 26: segue.Manifest.header:type_name -> segue.RecordHeader
-	15, // 27: segue.Manifest.contents:type_name -> segue.ShardContents
-	36, // 28: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
-	16, // 29: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	8,  // 30: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 31: segue.NameHistory.header:type_name -> segue.RecordHeader
-	20, // 32: segue.NameHistory.releases:type_name -> segue.NameRelease
-	8,  // 33: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 34: segue.CallHistory.header:type_name -> segue.RecordHeader
-	26, // 35: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 36: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	37, // 37: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	38, // 38: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	25, // 39: segue.Role.grants:type_name -> segue.Grant
-	1,  // 40: segue.LogOwners.header:type_name -> segue.RecordHeader
-	39, // 41: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 42: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	18, // 43: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	7,  // 44: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
-	15, // 45: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	23, // 46: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	24, // 47: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	28, // 48: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	31, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	32, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	33, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	34, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
+	35, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
+	36, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
+	1,  // 12: segue.CollectionRecord.header:type_name -> segue.RecordHeader
+	42, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
+	10, // 14: segue.CollectionRecord.shards:type_name -> segue.Shard
+	12, // 15: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
+	37, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	9,  // 17: segue.CollectionRecord.row_removal:type_name -> segue.RowRemoval
+	43, // 18: segue.Shard.range:type_name -> segue.HashRange
+	44, // 19: segue.CodebookReference.metric:type_name -> segue.Metric
+	11, // 20: segue.CodebookReference.file:type_name -> segue.FileReference
+	11, // 21: segue.IndexReference.file:type_name -> segue.FileReference
+	11, // 22: segue.Segment.files:type_name -> segue.FileReference
+	13, // 23: segue.Segment.indexes:type_name -> segue.IndexReference
+	43, // 24: segue.Segment.range:type_name -> segue.HashRange
+	11, // 25: segue.TombstoneFile.file:type_name -> segue.FileReference
+	14, // 26: segue.ShardContents.segments:type_name -> segue.Segment
+	15, // 27: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
+	1,  // 28: segue.Manifest.header:type_name -> segue.RecordHeader
+	16, // 29: segue.Manifest.contents:type_name -> segue.ShardContents
+	38, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	17, // 31: segue.Manifest.retired_files:type_name -> segue.RetiredFile
+	8,  // 32: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 33: segue.NameHistory.header:type_name -> segue.RecordHeader
+	21, // 34: segue.NameHistory.releases:type_name -> segue.NameRelease
+	8,  // 35: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 36: segue.CallHistory.header:type_name -> segue.RecordHeader
+	27, // 37: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 38: segue.AccessRecord.header:type_name -> segue.RecordHeader
+	39, // 39: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	40, // 40: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	26, // 41: segue.Role.grants:type_name -> segue.Grant
+	1,  // 42: segue.LogOwners.header:type_name -> segue.RecordHeader
+	41, // 43: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 44: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	19, // 45: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 46: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	16, // 47: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	24, // 48: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	25, // 49: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	29, // 50: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -2491,7 +2610,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1562,12 +1562,14 @@ func (*BudgetResponse) Descriptor() ([]byte, []int) {
 }
 
 type CreateCollectionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Schema        *Schema                `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	Attributes    map[string][]byte      `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Schema       *Schema                `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	ShardCount   uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Attributes   map[string][]byte      `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Needs generation 3.
+	TtlSeconds    int64 `protobuf:"varint,40,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1637,6 +1639,13 @@ func (x *CreateCollectionRequest) GetAttributes() map[string][]byte {
 	return nil
 }
 
+func (x *CreateCollectionRequest) GetTtlSeconds() int64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
 type AlterCollectionRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1647,7 +1656,9 @@ type AlterCollectionRequest struct {
 	// 0 leaves the count unchanged.
 	ReplicaCount uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Empty leaves the name unchanged.
-	NewName       string `protobuf:"bytes,5,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	NewName string `protobuf:"bytes,5,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	// Needs generation 3.
+	SchemaChange  *SchemaChange `protobuf:"bytes,40,opt,name=schema_change,json=schemaChange,proto3" json:"schema_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1726,13 @@ func (x *AlterCollectionRequest) GetNewName() string {
 		return x.NewName
 	}
 	return ""
+}
+
+func (x *AlterCollectionRequest) GetSchemaChange() *SchemaChange {
+	if x != nil {
+		return x.SchemaChange
+	}
+	return nil
 }
 
 type DropCollectionRequest struct {
@@ -2741,7 +2759,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"conversion\x18\x02 \x01(\bR\n" +
 	"conversion\"\x10\n" +
-	"\x0eBudgetResponse\"\xa9\x02\n" +
+	"\x0eBudgetResponse\"\xca\x02\n" +
 	"\x17CreateCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x06schema\x18\x02 \x01(\v2\r.segue.SchemaR\x06schema\x12\x1f\n" +
@@ -2750,10 +2768,12 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12N\n" +
 	"\n" +
 	"attributes\x18\x05 \x03(\v2..segue.CreateCollectionRequest.AttributesEntryR\n" +
-	"attributes\x1a=\n" +
+	"attributes\x12\x1f\n" +
+	"\vttl_seconds\x18( \x01(\x03R\n" +
+	"ttlSeconds\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9c\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd6\x03\n" +
 	"\x16AlterCollectionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12M\n" +
 	"\n" +
@@ -2761,7 +2781,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"attributes\x12D\n" +
 	"\ametrics\x18\x03 \x03(\v2*.segue.AlterCollectionRequest.MetricsEntryR\ametrics\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x19\n" +
-	"\bnew_name\x18\x05 \x01(\tR\anewName\x1a=\n" +
+	"\bnew_name\x18\x05 \x01(\tR\anewName\x128\n" +
+	"\rschema_change\x18( \x01(\v2\x13.segue.SchemaChangeR\fschemaChange\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aI\n" +
@@ -2935,10 +2956,11 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*Manifest)(nil),                // 52: segue.Manifest
 	(*PathStep)(nil),                // 53: segue.PathStep
 	(*Schema)(nil),                  // 54: segue.Schema
-	(*Segment)(nil),                 // 55: segue.Segment
-	(*Shard)(nil),                   // 56: segue.Shard
-	(*Database)(nil),                // 57: segue.Database
-	(Metric)(0),                     // 58: segue.Metric
+	(*SchemaChange)(nil),            // 55: segue.SchemaChange
+	(*Segment)(nil),                 // 56: segue.Segment
+	(*Shard)(nil),                   // 57: segue.Shard
+	(*Database)(nil),                // 58: segue.Database
+	(Metric)(0),                     // 59: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	32, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
@@ -2973,49 +2995,50 @@ var file_seguepb_control_proto_depIdxs = []int32{
 	39, // 29: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
 	40, // 30: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
 	41, // 31: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	1,  // 32: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	42, // 33: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	55, // 34: segue.CollectionState.segments:type_name -> segue.Segment
-	30, // 35: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	31, // 36: segue.Assignment.drains:type_name -> segue.DrainRecord
-	43, // 37: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	44, // 38: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	45, // 39: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	56, // 40: segue.ShardAssignment.shard:type_name -> segue.Shard
-	3,  // 41: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	2,  // 42: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	2,  // 43: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	9,  // 44: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	57, // 45: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	58, // 46: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	29, // 47: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	4,  // 48: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	14, // 49: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	16, // 50: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	17, // 51: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	18, // 52: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	19, // 53: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	20, // 54: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	22, // 55: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	24, // 56: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	24, // 57: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	24, // 58: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	7,  // 59: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	15, // 60: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	21, // 61: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	21, // 62: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	21, // 63: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	21, // 64: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	21, // 65: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	23, // 66: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	25, // 67: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	25, // 68: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	25, // 69: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	59, // [59:70] is the sub-list for method output_type
-	48, // [48:59] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	55, // 32: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 33: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	42, // 34: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	56, // 35: segue.CollectionState.segments:type_name -> segue.Segment
+	30, // 36: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	31, // 37: segue.Assignment.drains:type_name -> segue.DrainRecord
+	43, // 38: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	44, // 39: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	45, // 40: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	57, // 41: segue.ShardAssignment.shard:type_name -> segue.Shard
+	3,  // 42: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	2,  // 43: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	2,  // 44: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	9,  // 45: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	58, // 46: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	59, // 47: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	29, // 48: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	4,  // 49: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	14, // 50: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	16, // 51: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	17, // 52: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	18, // 53: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	19, // 54: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	20, // 55: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	22, // 56: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	24, // 57: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	24, // 58: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	24, // 59: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	7,  // 60: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	15, // 61: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	21, // 62: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	21, // 63: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	21, // 64: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	21, // 65: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	21, // 66: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	23, // 67: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	25, // 68: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	25, // 69: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	25, // 70: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	60, // [60:71] is the sub-list for method output_type
+	49, // [49:60] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }

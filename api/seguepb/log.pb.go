@@ -41,6 +41,8 @@ const (
 	AppendOutcome_APPEND_OUTCOME_REQUEST_IDS_LOST AppendOutcome = 9
 	// A record is newer than the gate's write generation, which a downgrade has lowered.
 	AppendOutcome_APPEND_OUTCOME_VERSION_REFUSED AppendOutcome = 10
+	// schema_epoch is below that of the directory.
+	AppendOutcome_APPEND_OUTCOME_SCHEMA_OUTDATED AppendOutcome = 40
 )
 
 // Enum value maps for AppendOutcome.
@@ -56,6 +58,7 @@ var (
 		7:  "APPEND_OUTCOME_CONFLICT",
 		9:  "APPEND_OUTCOME_REQUEST_IDS_LOST",
 		10: "APPEND_OUTCOME_VERSION_REFUSED",
+		40: "APPEND_OUTCOME_SCHEMA_OUTDATED",
 	}
 	AppendOutcome_value = map[string]int32{
 		"APPEND_OUTCOME_UNSPECIFIED":           0,
@@ -68,6 +71,7 @@ var (
 		"APPEND_OUTCOME_CONFLICT":              7,
 		"APPEND_OUTCOME_REQUEST_IDS_LOST":      9,
 		"APPEND_OUTCOME_VERSION_REFUSED":       10,
+		"APPEND_OUTCOME_SCHEMA_OUTDATED":       40,
 	}
 )
 
@@ -637,7 +641,9 @@ type AppendIfRequest struct {
 	// Without effect. d58eb88 sets it, and an unknown field would be refused.
 	IgnoresPlainAppends bool `protobuf:"varint,8,opt,name=ignores_plain_appends,json=ignoresPlainAppends,proto3" json:"ignores_plain_appends,omitempty"`
 	// The token is not older than the request, so the attempt queues for its keys, and reserves them after a CONFLICT.
-	CanOmitRows   bool `protobuf:"varint,9,opt,name=can_omit_rows,json=canOmitRows,proto3" json:"can_omit_rows,omitempty"`
+	CanOmitRows bool `protobuf:"varint,9,opt,name=can_omit_rows,json=canOmitRows,proto3" json:"can_omit_rows,omitempty"`
+	// The Schema.epoch with which the records were built.
+	SchemaEpoch   uint64 `protobuf:"varint,40,opt,name=schema_epoch,json=schemaEpoch,proto3" json:"schema_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +739,13 @@ func (x *AppendIfRequest) GetCanOmitRows() bool {
 		return x.CanOmitRows
 	}
 	return false
+}
+
+func (x *AppendIfRequest) GetSchemaEpoch() uint64 {
+	if x != nil {
+		return x.SchemaEpoch
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -1981,7 +1994,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x10.segue.LogRecordR\arecords\"H\n" +
 	"\vAppendToken\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12%\n" +
-	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\"\x82\x03\n" +
+	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\"\xa5\x03\n" +
 	"\x0fAppendIfRequest\x12,\n" +
 	"\x06append\x18\x01 \x01(\v2\x14.segue.AppendRequestR\x06append\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.segue.AppendTokenR\x05token\x12#\n" +
@@ -1992,7 +2005,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x0fdepends_on_read\x18\x06 \x01(\bR\rdependsOnRead\x12*\n" +
 	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
 	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\x12\"\n" +
-	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\"\x86\x02\n" +
+	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\x12!\n" +
+	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\"\x86\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
@@ -2082,7 +2096,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\"<\n" +
 	"\x11RepairLogResponse\x12'\n" +
-	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\xe2\x02\n" +
+	"\adamages\x18\x01 \x03(\v2\r.segue.DamageR\adamages*\x86\x03\n" +
 	"\rAppendOutcome\x12\x1e\n" +
 	"\x1aAPPEND_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15APPEND_OUTCOME_LOGGED\x10\x01\x12\x1c\n" +
@@ -2094,7 +2108,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x17APPEND_OUTCOME_CONFLICT\x10\a\x12#\n" +
 	"\x1fAPPEND_OUTCOME_REQUEST_IDS_LOST\x10\t\x12\"\n" +
 	"\x1eAPPEND_OUTCOME_VERSION_REFUSED\x10\n" +
-	"\"\x04\b\b\x10\b2\xeb\a\n" +
+	"\x12\"\n" +
+	"\x1eAPPEND_OUTCOME_SCHEMA_OUTDATED\x10(\"\x04\b\b\x10\b2\xeb\a\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +

@@ -186,8 +186,10 @@ type ReadRequest struct {
 	SubSearches []*SubSearch `protobuf:"bytes,17,rep,name=sub_searches,json=subSearches,proto3" json:"sub_searches,omitempty"`
 	// Set on a count without a filter.
 	TermStatistics *TermStatisticsRequest `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Schema.epoch of the proxy. A replica refuses a higher one than its own, and in a strong read also a lower one.
+	SchemaEpoch   uint64 `protobuf:"varint,40,opt,name=schema_epoch,json=schemaEpoch,proto3" json:"schema_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -337,6 +339,13 @@ func (x *ReadRequest) GetTermStatistics() *TermStatisticsRequest {
 		return x.TermStatistics
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetSchemaEpoch() uint64 {
+	if x != nil {
+		return x.SchemaEpoch
+	}
+	return 0
 }
 
 type SubSearch struct {
@@ -1300,7 +1309,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\xf5\x04\n" +
+	" \x01(\x04R\bfeatures\"\x98\x05\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -1321,7 +1330,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
 	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\x123\n" +
 	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\x12E\n" +
-	"\x0fterm_statistics\x18\x1e \x01(\v2\x1c.segue.TermStatisticsRequestR\x0etermStatistics\"\xa0\x01\n" +
+	"\x0fterm_statistics\x18\x1e \x01(\v2\x1c.segue.TermStatisticsRequestR\x0etermStatistics\x12!\n" +
+	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\"\xa0\x01\n" +
 	"\tSubSearch\x12%\n" +
 	"\x06search\x18\x01 \x01(\v2\r.segue.SearchR\x06search\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12\x14\n" +

@@ -161,6 +161,57 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
 }
 
+type HiddenField int32
+
+const (
+	HiddenField_HIDDEN_FIELD_NONE HiddenField = 0
+	// The ID of the row's partition, or 0 for the default one.
+	HiddenField_HIDDEN_FIELD_PARTITION HiddenField = 1
+	// The Unix time of the row's write, in milliseconds.
+	HiddenField_HIDDEN_FIELD_WRITE_TIME HiddenField = 2
+)
+
+// Enum value maps for HiddenField.
+var (
+	HiddenField_name = map[int32]string{
+		0: "HIDDEN_FIELD_NONE",
+		1: "HIDDEN_FIELD_PARTITION",
+		2: "HIDDEN_FIELD_WRITE_TIME",
+	}
+	HiddenField_value = map[string]int32{
+		"HIDDEN_FIELD_NONE":       0,
+		"HIDDEN_FIELD_PARTITION":  1,
+		"HIDDEN_FIELD_WRITE_TIME": 2,
+	}
+)
+
+func (x HiddenField) Enum() *HiddenField {
+	p := new(HiddenField)
+	*p = x
+	return p
+}
+
+func (x HiddenField) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HiddenField) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[2].Descriptor()
+}
+
+func (HiddenField) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[2]
+}
+
+func (x HiddenField) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HiddenField.Descriptor instead.
+func (HiddenField) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+}
+
 type Tokenizer int32
 
 const (
@@ -193,11 +244,11 @@ func (x Tokenizer) String() string {
 }
 
 func (Tokenizer) Descriptor() protoreflect.EnumDescriptor {
-	return file_seguepb_schema_proto_enumTypes[2].Descriptor()
+	return file_seguepb_schema_proto_enumTypes[3].Descriptor()
 }
 
 func (Tokenizer) Type() protoreflect.EnumType {
-	return &file_seguepb_schema_proto_enumTypes[2]
+	return &file_seguepb_schema_proto_enumTypes[3]
 }
 
 func (x Tokenizer) Number() protoreflect.EnumNumber {
@@ -206,7 +257,7 @@ func (x Tokenizer) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokenizer.Descriptor instead.
 func (Tokenizer) EnumDescriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
 }
 
 type TokenFilterType int32
@@ -249,11 +300,11 @@ func (x TokenFilterType) String() string {
 }
 
 func (TokenFilterType) Descriptor() protoreflect.EnumDescriptor {
-	return file_seguepb_schema_proto_enumTypes[3].Descriptor()
+	return file_seguepb_schema_proto_enumTypes[4].Descriptor()
 }
 
 func (TokenFilterType) Type() protoreflect.EnumType {
-	return &file_seguepb_schema_proto_enumTypes[3]
+	return &file_seguepb_schema_proto_enumTypes[4]
 }
 
 func (x TokenFilterType) Number() protoreflect.EnumNumber {
@@ -262,7 +313,7 @@ func (x TokenFilterType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TokenFilterType.Descriptor instead.
 func (TokenFilterType) EnumDescriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
 }
 
 type Field struct {
@@ -291,7 +342,12 @@ type Field struct {
 	// Lets TEXT_MATCH read the field.
 	EnableMatch bool `protobuf:"varint,17,opt,name=enable_match,json=enableMatch,proto3" json:"enable_match,omitempty"`
 	// Set on a sparse vector field that stands for the terms of a string field. Its stored values are empty.
-	Bm25Function  *Bm25Function `protobuf:"bytes,18,opt,name=bm25_function,json=bm25Function,proto3" json:"bm25_function,omitempty"`
+	Bm25Function *Bm25Function `protobuf:"bytes,18,opt,name=bm25_function,json=bm25Function,proto3" json:"bm25_function,omitempty"`
+	// Set if the field was appended to the schema. A row that was stored without it has the default value, or else null.
+	// The times of a schema increase.
+	AddedUnixMs int64 `protobuf:"varint,19,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
+	// Set on an appended Int64 field that clients neither see nor name.
+	Hidden        HiddenField `protobuf:"varint,20,opt,name=hidden,proto3,enum=segue.HiddenField" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +508,81 @@ func (x *Field) GetBm25Function() *Bm25Function {
 	return nil
 }
 
+func (x *Field) GetAddedUnixMs() int64 {
+	if x != nil {
+		return x.AddedUnixMs
+	}
+	return 0
+}
+
+func (x *Field) GetHidden() HiddenField {
+	if x != nil {
+		return x.Hidden
+	}
+	return HiddenField_HIDDEN_FIELD_NONE
+}
+
+type Partition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positive, and never reused.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,3,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Partition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Partition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Partition) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
 type Bm25Function struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -463,7 +594,7 @@ type Bm25Function struct {
 
 func (x *Bm25Function) Reset() {
 	*x = Bm25Function{}
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +606,7 @@ func (x *Bm25Function) String() string {
 func (*Bm25Function) ProtoMessage() {}
 
 func (x *Bm25Function) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +619,7 @@ func (x *Bm25Function) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bm25Function.ProtoReflect.Descriptor instead.
 func (*Bm25Function) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Bm25Function) GetName() string {
@@ -524,7 +655,7 @@ type Analyzer struct {
 
 func (x *Analyzer) Reset() {
 	*x = Analyzer{}
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +667,7 @@ func (x *Analyzer) String() string {
 func (*Analyzer) ProtoMessage() {}
 
 func (x *Analyzer) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +680,7 @@ func (x *Analyzer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analyzer.ProtoReflect.Descriptor instead.
 func (*Analyzer) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Analyzer) GetTokenizer() Tokenizer {
@@ -579,7 +710,7 @@ type TokenFilter struct {
 
 func (x *TokenFilter) Reset() {
 	*x = TokenFilter{}
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +722,7 @@ func (x *TokenFilter) String() string {
 func (*TokenFilter) ProtoMessage() {}
 
 func (x *TokenFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +735,7 @@ func (x *TokenFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenFilter.ProtoReflect.Descriptor instead.
 func (*TokenFilter) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenFilter) GetType() TokenFilterType {
@@ -629,15 +760,23 @@ func (x *TokenFilter) GetMaxBytes() uint32 {
 }
 
 type Schema struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fields        []*Field               `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fields are only appended.
+	Fields []*Field `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	// Increases with each added field, dropped partition and change of ttl_seconds.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The named partitions, by ascending ID. Each other ID in [1, last_partition_id] is of a dropped one.
+	Partitions      []*Partition `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	LastPartitionId uint64       `protobuf:"varint,4,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
+	// The time after its write at which a row expires, or 0.
+	TtlSeconds    int64 `protobuf:"varint,5,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_seguepb_schema_proto_msgTypes[4]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +788,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[4]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +801,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Schema) GetFields() []*Field {
@@ -671,6 +810,149 @@ func (x *Schema) GetFields() []*Field {
 	}
 	return nil
 }
+
+func (x *Schema) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Schema) GetPartitions() []*Partition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *Schema) GetLastPartitionId() uint64 {
+	if x != nil {
+		return x.LastPartitionId
+	}
+	return 0
+}
+
+func (x *Schema) GetTtlSeconds() int64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+type SchemaChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*SchemaChange_AddedField
+	//	*SchemaChange_CreatedPartition
+	//	*SchemaChange_DroppedPartition
+	//	*SchemaChange_TtlSeconds
+	Change        isSchemaChange_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaChange) Reset() {
+	*x = SchemaChange{}
+	mi := &file_seguepb_schema_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaChange) ProtoMessage() {}
+
+func (x *SchemaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
+func (*SchemaChange) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SchemaChange) GetChange() isSchemaChange_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetAddedField() *Field {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_AddedField); ok {
+			return x.AddedField
+		}
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetCreatedPartition() string {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_CreatedPartition); ok {
+			return x.CreatedPartition
+		}
+	}
+	return ""
+}
+
+func (x *SchemaChange) GetDroppedPartition() string {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_DroppedPartition); ok {
+			return x.DroppedPartition
+		}
+	}
+	return ""
+}
+
+func (x *SchemaChange) GetTtlSeconds() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_TtlSeconds); ok {
+			return x.TtlSeconds
+		}
+	}
+	return 0
+}
+
+type isSchemaChange_Change interface {
+	isSchemaChange_Change()
+}
+
+type SchemaChange_AddedField struct {
+	// Without an ID.
+	AddedField *Field `protobuf:"bytes,1,opt,name=added_field,json=addedField,proto3,oneof"`
+}
+
+type SchemaChange_CreatedPartition struct {
+	CreatedPartition string `protobuf:"bytes,2,opt,name=created_partition,json=createdPartition,proto3,oneof"`
+}
+
+type SchemaChange_DroppedPartition struct {
+	DroppedPartition string `protobuf:"bytes,3,opt,name=dropped_partition,json=droppedPartition,proto3,oneof"`
+}
+
+type SchemaChange_TtlSeconds struct {
+	TtlSeconds int64 `protobuf:"varint,4,opt,name=ttl_seconds,json=ttlSeconds,proto3,oneof"`
+}
+
+func (*SchemaChange_AddedField) isSchemaChange_Change() {}
+
+func (*SchemaChange_CreatedPartition) isSchemaChange_Change() {}
+
+func (*SchemaChange_DroppedPartition) isSchemaChange_Change() {}
+
+func (*SchemaChange_TtlSeconds) isSchemaChange_Change() {}
 
 // The wire form of column.Column.
 type ColumnData struct {
@@ -686,7 +968,7 @@ type ColumnData struct {
 
 func (x *ColumnData) Reset() {
 	*x = ColumnData{}
-	mi := &file_seguepb_schema_proto_msgTypes[5]
+	mi := &file_seguepb_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +980,7 @@ func (x *ColumnData) String() string {
 func (*ColumnData) ProtoMessage() {}
 
 func (x *ColumnData) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[5]
+	mi := &file_seguepb_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +993,7 @@ func (x *ColumnData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnData.ProtoReflect.Descriptor instead.
 func (*ColumnData) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ColumnData) GetFieldId() uint32 {
@@ -760,7 +1042,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_seguepb_schema_proto_msgTypes[6]
+	mi := &file_seguepb_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1054,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[6]
+	mi := &file_seguepb_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1067,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HashRange) GetStart() uint64 {
@@ -806,7 +1088,7 @@ var File_seguepb_schema_proto protoreflect.FileDescriptor
 
 const file_seguepb_schema_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/schema.proto\x12\x05segue\"\x88\x05\n" +
+	"\x14seguepb/schema.proto\x12\x05segue\"\xd8\x05\n" +
 	"\x05Field\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -828,8 +1110,14 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x06metric\x18\x0f \x01(\x0e2\r.segue.MetricR\x06metric\x12+\n" +
 	"\banalyzer\x18\x10 \x01(\v2\x0f.segue.AnalyzerR\banalyzer\x12!\n" +
 	"\fenable_match\x18\x11 \x01(\bR\venableMatch\x128\n" +
-	"\rbm25_function\x18\x12 \x01(\v2\x13.segue.Bm25FunctionR\fbm25FunctionB\x10\n" +
-	"\x0e_default_value\"j\n" +
+	"\rbm25_function\x18\x12 \x01(\v2\x13.segue.Bm25FunctionR\fbm25Function\x12\"\n" +
+	"\radded_unix_ms\x18\x13 \x01(\x03R\vaddedUnixMs\x12*\n" +
+	"\x06hidden\x18\x14 \x01(\x0e2\x12.segue.HiddenFieldR\x06hiddenB\x10\n" +
+	"\x0e_default_value\"W\n" +
+	"\tPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\"j\n" +
 	"\fBm25Function\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12$\n" +
@@ -841,9 +1129,24 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.segue.TokenFilterTypeR\x04type\x12\x1d\n" +
 	"\n" +
 	"stop_words\x18\x02 \x03(\tR\tstopWords\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\".\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"\xc3\x01\n" +
 	"\x06Schema\x12$\n" +
-	"\x06fields\x18\x01 \x03(\v2\f.segue.FieldR\x06fields\"\x81\x01\n" +
+	"\x06fields\x18\x01 \x03(\v2\f.segue.FieldR\x06fields\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\v2\x10.segue.PartitionR\n" +
+	"partitions\x12*\n" +
+	"\x11last_partition_id\x18\x04 \x01(\x04R\x0flastPartitionId\x12\x1f\n" +
+	"\vttl_seconds\x18\x05 \x01(\x03R\n" +
+	"ttlSeconds\"\xca\x01\n" +
+	"\fSchemaChange\x12/\n" +
+	"\vadded_field\x18\x01 \x01(\v2\f.segue.FieldH\x00R\n" +
+	"addedField\x12-\n" +
+	"\x11created_partition\x18\x02 \x01(\tH\x00R\x10createdPartition\x12-\n" +
+	"\x11dropped_partition\x18\x03 \x01(\tH\x00R\x10droppedPartition\x12!\n" +
+	"\vttl_seconds\x18\x04 \x01(\x03H\x00R\n" +
+	"ttlSecondsB\b\n" +
+	"\x06change\"\x81\x01\n" +
 	"\n" +
 	"ColumnData\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x14\n" +
@@ -876,7 +1179,11 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\tMETRIC_L2\x10\x01\x12\x18\n" +
 	"\x14METRIC_INNER_PRODUCT\x10\x02\x12\x11\n" +
 	"\rMETRIC_COSINE\x10\x03\x12\x0f\n" +
-	"\vMETRIC_BM25\x10\x04*=\n" +
+	"\vMETRIC_BM25\x10\x04*]\n" +
+	"\vHiddenField\x12\x15\n" +
+	"\x11HIDDEN_FIELD_NONE\x10\x00\x12\x1a\n" +
+	"\x16HIDDEN_FIELD_PARTITION\x10\x01\x12\x1b\n" +
+	"\x17HIDDEN_FIELD_WRITE_TIME\x10\x02*=\n" +
 	"\tTokenizer\x12\x16\n" +
 	"\x12TOKENIZER_STANDARD\x10\x00\x12\x18\n" +
 	"\x14TOKENIZER_WHITESPACE\x10\x01*\xbd\x01\n" +
@@ -899,36 +1206,42 @@ func file_seguepb_schema_proto_rawDescGZIP() []byte {
 	return file_seguepb_schema_proto_rawDescData
 }
 
-var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_seguepb_schema_proto_goTypes = []any{
 	(DataType)(0),        // 0: segue.DataType
 	(Metric)(0),          // 1: segue.Metric
-	(Tokenizer)(0),       // 2: segue.Tokenizer
-	(TokenFilterType)(0), // 3: segue.TokenFilterType
-	(*Field)(nil),        // 4: segue.Field
-	(*Bm25Function)(nil), // 5: segue.Bm25Function
-	(*Analyzer)(nil),     // 6: segue.Analyzer
-	(*TokenFilter)(nil),  // 7: segue.TokenFilter
-	(*Schema)(nil),       // 8: segue.Schema
-	(*ColumnData)(nil),   // 9: segue.ColumnData
-	(*HashRange)(nil),    // 10: segue.HashRange
+	(HiddenField)(0),     // 2: segue.HiddenField
+	(Tokenizer)(0),       // 3: segue.Tokenizer
+	(TokenFilterType)(0), // 4: segue.TokenFilterType
+	(*Field)(nil),        // 5: segue.Field
+	(*Partition)(nil),    // 6: segue.Partition
+	(*Bm25Function)(nil), // 7: segue.Bm25Function
+	(*Analyzer)(nil),     // 8: segue.Analyzer
+	(*TokenFilter)(nil),  // 9: segue.TokenFilter
+	(*Schema)(nil),       // 10: segue.Schema
+	(*SchemaChange)(nil), // 11: segue.SchemaChange
+	(*ColumnData)(nil),   // 12: segue.ColumnData
+	(*HashRange)(nil),    // 13: segue.HashRange
 }
 var file_seguepb_schema_proto_depIdxs = []int32{
-	0, // 0: segue.Field.type:type_name -> segue.DataType
-	0, // 1: segue.Field.element_type:type_name -> segue.DataType
-	1, // 2: segue.Field.metric:type_name -> segue.Metric
-	6, // 3: segue.Field.analyzer:type_name -> segue.Analyzer
-	5, // 4: segue.Field.bm25_function:type_name -> segue.Bm25Function
-	2, // 5: segue.Analyzer.tokenizer:type_name -> segue.Tokenizer
-	7, // 6: segue.Analyzer.filters:type_name -> segue.TokenFilter
-	3, // 7: segue.TokenFilter.type:type_name -> segue.TokenFilterType
-	4, // 8: segue.Schema.fields:type_name -> segue.Field
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: segue.Field.type:type_name -> segue.DataType
+	0,  // 1: segue.Field.element_type:type_name -> segue.DataType
+	1,  // 2: segue.Field.metric:type_name -> segue.Metric
+	8,  // 3: segue.Field.analyzer:type_name -> segue.Analyzer
+	7,  // 4: segue.Field.bm25_function:type_name -> segue.Bm25Function
+	2,  // 5: segue.Field.hidden:type_name -> segue.HiddenField
+	3,  // 6: segue.Analyzer.tokenizer:type_name -> segue.Tokenizer
+	9,  // 7: segue.Analyzer.filters:type_name -> segue.TokenFilter
+	4,  // 8: segue.TokenFilter.type:type_name -> segue.TokenFilterType
+	5,  // 9: segue.Schema.fields:type_name -> segue.Field
+	6,  // 10: segue.Schema.partitions:type_name -> segue.Partition
+	5,  // 11: segue.SchemaChange.added_field:type_name -> segue.Field
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_schema_proto_init() }
@@ -937,13 +1250,19 @@ func file_seguepb_schema_proto_init() {
 		return
 	}
 	file_seguepb_schema_proto_msgTypes[0].OneofWrappers = []any{}
+	file_seguepb_schema_proto_msgTypes[6].OneofWrappers = []any{
+		(*SchemaChange_AddedField)(nil),
+		(*SchemaChange_CreatedPartition)(nil),
+		(*SchemaChange_DroppedPartition)(nil),
+		(*SchemaChange_TtlSeconds)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_schema_proto_rawDesc), len(file_seguepb_schema_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   7,
+			NumEnums:      5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ func newExportCommand(connection *connectionFlags) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Collection, "collection", "", "the collection")
+	flags.StringVar(&options.Partition, "partition", "", "export only this named partition")
 	flags.StringVar((*string)(&options.Format), "format", "", formatUsage)
 	flags.StringVar(
 		&options.VectorField,

@@ -95,6 +95,7 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Collection, "collection", "", "the collection")
+	flags.StringVar(&options.Partition, "partition", "", "the named partition that receives the rows")
 	flags.StringVar(
 		(*string)(&options.Format),
 		"format",

@@ -20,7 +20,6 @@ PAGE_SIZE = 5
 
 
 def create_collection(client: MilvusClient) -> None:
-    """Succeeds also if the collection exists."""
     schema = client.create_schema()
     schema.add_field("id", DataType.INT64, is_primary=True)
     schema.add_field("product_id", DataType.INT64)
@@ -47,7 +46,8 @@ def create_collection(client: MilvusClient) -> None:
 
 
 def load_catalog(client: MilvusClient, _: argparse.Namespace) -> None:
-    create_collection(client)
+    if not client.has_collection(COLLECTION_NAME):
+        create_collection(client)
     variants = generate_variants()
     vectors = EmbeddingModel().embed_texts([variant["title"] for variant in variants])
     for variant, vector in zip(variants, vectors, strict=True):
@@ -64,6 +64,9 @@ def search_products(client: MilvusClient, arguments: argparse.Namespace) -> None
     if arguments.brand:
         expression += " and TEXT_MATCH(title, {brand})"
         values["brand"] = arguments.brand
+    if arguments.min_rating:
+        expression += " and rating >= {min_rating}"
+        values["min_rating"] = arguments.min_rating
     queries = {
         "embedding": EmbeddingModel().embed_texts([arguments.query]),
         "keywords": [arguments.query],
@@ -91,10 +94,18 @@ def search_products(client: MilvusClient, arguments: argparse.Namespace) -> None
 
 def update_variant(client: MilvusClient, arguments: argparse.Namespace) -> None:
     """Writes only the given fields, so a price feed and a stock feed can run at once."""
-    changes = {"price": arguments.price, "stock": arguments.stock}
+    changes = {name: vars(arguments)[name] for name in ("price", "stock", "rating")}
     row = {name: value for name, value in changes.items() if value is not None}
     client.upsert(COLLECTION_NAME, [{"id": arguments.id, **row}], partial_update=True)
     print(f"updated variant {arguments.id}")
+
+
+def add_ratings(client: MilvusClient, _: argparse.Namespace) -> None:
+    """Adds a field while the shop serves. It is null until a variant gets a rating."""
+    client.add_collection_field(
+        COLLECTION_NAME, "rating", DataType.DOUBLE, nullable=True
+    )
+    print("added the field rating")
 
 
 def add_storefront(client: MilvusClient, arguments: argparse.Namespace) -> None:
@@ -115,11 +126,14 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("query")
     search.add_argument("--brand")
     search.add_argument("--max-price", type=float, default=1e9)
+    search.add_argument("--min-rating", type=float)
     update = commands.add_parser("update")
     update.set_defaults(run_command=update_variant)
     update.add_argument("id", type=int)
     update.add_argument("--price", type=float)
     update.add_argument("--stock", type=int)
+    update.add_argument("--rating", type=float)
+    commands.add_parser("add-ratings").set_defaults(run_command=add_ratings)
     storefront = commands.add_parser("add-storefront")
     storefront.set_defaults(run_command=add_storefront)
     storefront.add_argument("password")

@@ -72,6 +72,9 @@ func (a *Auditor) planRepeatedFlush(records catalog.CollectionRecords, segment *
 	}
 	// The codebooks of that flush give the order of the rows.
 	collection := proto.CloneOf(records.Collection)
+	fields := collection.GetSchema().GetFields()
+	fieldCount := schema.CountOriginalFields(collection.GetSchema()) + int(segment.GetAddedFieldCount())
+	collection.Schema.Fields = fields[:min(fieldCount, len(fields))]
 	for _, codebook := range collection.GetCodebooks() {
 		codebook.Active = slices.ContainsFunc(segment.GetIndexes(), func(index *seguepb.IndexReference) bool {
 			return index.GetCodebookId() == codebook.GetId()

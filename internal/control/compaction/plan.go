@@ -245,8 +245,8 @@ func (p *planner) planManualMerge() {
 		slices.Clone(p.listSegments()),
 		func(segment *seguepb.Segment) bool { return !p.isMergeable(segment) },
 	)
-	if len(segments) > 0 &&
-		(len(p.runs) > 1 || len(p.listTombstoneFiles(segments...)) > 0 || slices.ContainsFunc(segments, p.isOutOfRange)) {
+	if len(segments) > 0 && (len(p.runs) > 1 || len(p.listTombstoneFiles(segments...)) > 0 ||
+		slices.ContainsFunc(segments, p.isOutOfRange) || slices.ContainsFunc(p.ListRequestedSegments(), p.isMergeable)) {
 		p.addRewrite(TriggerManual, segments, "")
 	}
 }
@@ -428,7 +428,9 @@ func (p *planner) findSegmentTrigger(segment *seguepb.Segment) (trigger Trigger,
 		return TriggerConversion, true
 	case p.isOutOfRange(segment):
 		return TriggerOutOfRange, true
-	case float64(p.DeadRowCounts[segment.GetId()]) >= threshold && float64(countTombstones(p.listTombstoneFiles(segment))) >= threshold:
+	case float64(p.DeadRowCounts[segment.GetId()]) >= threshold &&
+		(segment.GetRemovalRevision() < p.Collection.GetRowRemoval().GetRevision() ||
+			float64(countTombstones(p.listTombstoneFiles(segment))) >= threshold):
 		return TriggerDeadRows, true
 	case isOldSegment(segment, p.Generation):
 		return TriggerConversion, false

@@ -16,22 +16,24 @@ type request struct {
 	CollectionID uint64 `json:"collection_id"`
 	// Sequences is indexed by log. No segment may keep a row that a chunk below the sequence deleted or replaced.
 	Sequences map[uint32]uint64 `json:"sequences"`
+	// No segment may keep a row that this revision of the collection's row removal removes.
+	RemovalRevision uint64 `json:"removal_revision,omitempty"`
 }
 
-// getRequestedSequences returns the sequences of the collection's request by log, or nil without a request.
-func getRequestedSequences(collection *seguepb.CollectionRecord) map[uint32]uint64 {
-	var stored request
+// getRequest returns the zero value if the collection has no request.
+func getRequest(collection *seguepb.CollectionRecord) (stored request) {
 	encoded := collection.GetAttributes()[requestKey]
 	if encoded == nil || json.Unmarshal(encoded, &stored) != nil || stored.CollectionID != collection.GetId() {
-		return nil
+		return request{}
 	}
-	return stored.Sequences
+	return stored
 }
 
 // CommitRequest raises the collection's request to sequences, which is indexed by log.
 func CommitRequest(collection *seguepb.CollectionRecord, sequences map[uint32]uint64) (err error) {
-	previous := getRequestedSequences(collection)
+	previous := getRequest(collection).Sequences
 	raised := request{CollectionID: collection.GetId(), Sequences: map[uint32]uint64{}}
+	raised.RemovalRevision = collection.GetRowRemoval().GetRevision()
 	for log, sequence := range sequences {
 		raised.Sequences[log] = max(sequence, previous[log])
 	}
@@ -44,8 +46,13 @@ func CommitRequest(collection *seguepb.CollectionRecord, sequences map[uint32]ui
 
 // ListRequestedSegments returns the segments that can still hold a row which the collection's request must remove.
 func (s Shard) ListRequestedSegments() (segments []*seguepb.Segment) {
-	requestedSequence := getRequestedSequences(s.Collection)[s.Shard.GetLog()]
+	stored := getRequest(s.Collection)
+	requestedSequence := stored.Sequences[s.Shard.GetLog()]
 	for _, segment := range s.listSegments() {
+		if segment.GetRemovalRevision() < stored.RemovalRevision {
+			segments = append(segments, segment)
+			continue
+		}
 		appliedSequence := segment.GetDeletesAppliedSequence()
 		if appliedSequence >= requestedSequence {
 			continue

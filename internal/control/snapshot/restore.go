@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -68,6 +69,7 @@ func (s *Service) restoreSnapshot(ctx context.Context, snapshot *seguepb.Snapsho
 	record := proto.CloneOf(snapshot.GetCollection())
 	record.Id, record.CreatedUnixMs = creation.ID, time.Now().UnixMilli()
 	catalog.ClearDropAttributes(record)
+	schema.DisableTTL(record, snapshot.GetCreatedUnixMs())
 	contentsByShard := map[uint32]*seguepb.ShardContents{}
 	var files []*seguepb.FileReference
 	for _, shard := range record.GetShards() {

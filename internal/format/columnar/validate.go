@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
@@ -61,6 +62,23 @@ func ValidateColumn(collectionSchema *seguepb.Schema, layout, values *column.Col
 	}
 	if HasNulls(values) && !AllowsNulls(collectionSchema, values.FieldID) {
 		return fmt.Errorf("field %d: a primary key, vector or position is null", values.FieldID)
+	}
+	return nil
+}
+
+// CheckFieldCount checks that stored rows with fieldCount fields were written under the schema, or an earlier form of it.
+func CheckFieldCount(kind format.Kind, collectionSchema *seguepb.Schema, fieldCount int) error {
+	if maxCount := len(collectionSchema.GetFields()); fieldCount > maxCount {
+		return fmt.Errorf(
+			"%w: %s: field count is %d, expected %d",
+			format.ErrUnknownColumns,
+			kind,
+			fieldCount,
+			maxCount,
+		)
+	}
+	if minCount := schema.CountOriginalFields(collectionSchema); fieldCount < minCount {
+		return format.NewCorruptError(kind, "field count is %d, expected %d", fieldCount, minCount)
 	}
 	return nil
 }

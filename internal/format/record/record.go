@@ -48,7 +48,7 @@ func (m Mutation) Validate(collectionSchema *seguepb.Schema) error {
 type Codec interface {
 	format.Versioned
 	Encode(schema *seguepb.Schema, mutation Mutation) ([]byte, error)
-	// Decode may return columns that alias data.
+	// Decode may return columns that alias data. It pads the rows with the fields that were added after them.
 	Decode(schema *seguepb.Schema, data []byte) (Mutation, error)
 }
 

@@ -26,6 +26,7 @@ type Codec interface {
 	// EncodeInto is Encode with the memory of buffer. The files are valid until buffer's next use.
 	EncodeInto(buffer *Buffer, schema *seguepb.Schema, rows column.Batch) ([]File, error)
 	// Open reads the files in the order of Encode. The result aliases them. It reads only metadata.
+	// The reader pads the rows with the fields that were added after them.
 	Open(schema *seguepb.Schema, files [][]byte) (Reader, error)
 	// OpenObjects is Open for files that are read by range.
 	OpenObjects(schema *seguepb.Schema, objects []Object) (Reader, error)

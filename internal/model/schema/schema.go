@@ -19,9 +19,9 @@ func FindField(schema *seguepb.Schema, fieldID uint32) *seguepb.Field {
 	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetId() == fieldID })
 }
 
-// FindFieldByName returns the field with the given name, or nil.
+// FindFieldByName returns the field with the given name, or nil. No name selects a hidden field.
 func FindFieldByName(schema *seguepb.Schema, name string) *seguepb.Field {
-	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetName() == name })
+	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetName() == name && !IsHidden(field) })
 }
 
 // FindPrimaryKey returns the primary key field, which every valid schema has.
@@ -66,7 +66,7 @@ func GetMinGeneration(field *seguepb.Field) uint32 {
 	if GetEncoding(field) != column.Float32 {
 		return 3
 	}
-	if IsSparse(field) || field.GetAnalyzer() != nil {
+	if IsSparse(field) || field.GetAnalyzer() != nil || IsAdded(field) {
 		return 3
 	}
 	return 1

@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -157,6 +158,7 @@ func (b *imageBuilder) addCollections(snapshots []*seguepb.Snapshot, contents ma
 		record := snapshot.GetCollection()
 		record.Header = b.newHeader()
 		catalog.ClearDropAttributes(record)
+		schema.DisableTTL(record, snapshot.GetCreatedUnixMs())
 		for _, codebook := range record.GetCodebooks() {
 			codebook.FlushedRowCount, b.files[codebook.GetFile().GetKey()] = 0, codebook.GetFile()
 		}

@@ -144,6 +144,8 @@ type collection struct {
 	description *milvuspb.DescribeCollectionResponse
 	schema      *seguepb.Schema
 	key         *seguepb.Field
+	// partitionNames, unless it is empty, selects the rows that are read.
+	partitionNames []string
 }
 
 func (c *collection) getMetric(fieldName string) string {
@@ -185,5 +187,5 @@ func (c *client) describeCollection(ctx context.Context, name string) (*collecti
 	}
 	// No file and no request has values of these fields.
 	decoded.Fields = slices.DeleteFunc(decoded.Fields, schema.IsFunctionOutput)
-	return &collection{description, decoded, schema.FindPrimaryKey(decoded)}, nil
+	return &collection{description: description, schema: decoded, key: schema.FindPrimaryKey(decoded)}, nil
 }

@@ -28,6 +28,8 @@ const (
 // ExportOptions describes an export. A zero field selects its default.
 type ExportOptions struct {
 	Collection, Path string
+	// Partition selects the rows of one named partition.
+	Partition string
 	// Format defaults to that of the extension of Path.
 	Format Format
 	// VectorField is the field of a NumPy or fvecs file. The default is the only vector field.
@@ -69,6 +71,12 @@ func Export(
 	}
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
+		return 0, err
+	}
+	if err := c.selectPartitions(ctx, source, options.Partition); err != nil {
+		return 0, err
+	}
+	if err := c.reportMaskedKeys(ctx, source); err != nil {
 		return 0, err
 	}
 	stored, err := c.readDefinition(ctx, source)
@@ -219,6 +227,13 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 		if count, _ := strconv.Atoi(pair.GetValue()); pair.GetKey() == "row_count" {
 			expectedRowCount = max(count, 1)
 		}
+	}
+	if len(source.partitionNames) == 1 {
+		rowCount, err := c.countRows(ctx, source, "")
+		if err != nil {
+			return err
+		}
+		expectedRowCount = max(int(rowCount), 1)
 	}
 	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
 	e.pageRowCount.Store(firstPageRows)

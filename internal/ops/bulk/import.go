@@ -46,7 +46,9 @@ type ImportOptions struct {
 	Delimiter rune
 	// OpenBucket is called once for each bucket of the s3:// URLs in Paths.
 	OpenBucket func(name string) (objstore.Store, error)
-	// Create creates the collection, if it is absent, from the first file with a row or a stored schema.
+	// Partition receives the rows. The default is the default partition.
+	Partition string
+	// Create creates the collection, if it is absent, from the first file with a row or a stored schema, and Partition.
 	Create bool
 	// KeyField, Metric, ShardCount and VectorFields define a created collection, and must agree with any other.
 	KeyField, Metric string
@@ -157,6 +159,9 @@ func Import(
 		return 0, err
 	}
 	if err := i.prepareCollection(ctx); err != nil {
+		return 0, err
+	}
+	if err := i.preparePartition(ctx); err != nil {
 		return 0, err
 	}
 	i.writers, ctx = errgroup.WithContext(ctx)
@@ -367,6 +372,7 @@ func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest,
 	return &milvuspb.UpsertRequest{
 		CollectionName:  i.collection.description.GetCollectionName(),
 		SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
+		PartitionName:   i.options.Partition,
 		FieldsData:      fieldsData,
 		NumRows:         uint32(len(decoded.rowNumbers)),
 	}, nil

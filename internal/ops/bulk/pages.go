@@ -50,6 +50,7 @@ func (c *client) queryRange(
 ) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
 	request := &milvuspb.QueryRequest{
 		CollectionName:   source.description.GetCollectionName(),
+		PartitionNames:   source.partitionNames,
 		OutputFields:     []string{outputField},
 		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 		QueryParams: []*commonpb.KeyValuePair{
@@ -115,6 +116,10 @@ func (c *client) readPage(
 	rowCount := len(found.GetLongData().GetData()) + len(found.GetStringData().GetData())
 	if rowCount == 0 {
 		return nil, false, err
+	}
+	if len(fieldsData) > len(source.schema.GetFields()) {
+		return nil, false, fmt.Errorf("a field was added to collection %q; run the command again",
+			source.description.GetCollectionName())
 	}
 	rows, err = milvusapi.ConvertRows(source.schema, fieldsData, rowCount)
 	return rows, rowCount == limit, err

@@ -38,7 +38,16 @@ func (i *importer) adaptDefinition(target *definition) error {
 		return err
 	}
 	stored.Properties = slices.DeleteFunc(stored.Properties, func(property *commonpb.KeyValuePair) bool {
-		return i.reportOmission(milvusapi.CheckProperty(decoded, property))
+		err := milvusapi.CheckProperty(decoded, property)
+		if err != nil && property.GetKey() == milvusapi.TTLProperty {
+			i.client.reportNotice(
+				"the collection has no TTL; to restore it, set %s to %s",
+				property.GetKey(),
+				property.GetValue(),
+			)
+			return true
+		}
+		return i.reportOmission(err)
 	})
 	for index := range target.Indexes {
 		entry := &target.Indexes[index]

@@ -87,10 +87,10 @@ func (s *Server) insertWithAutomaticKeys(ctx context.Context, request *WriteRequ
 	generator := keyGenerator{field: schema.FindPrimaryKey(getSchema(collection)), rowCount: rowCount}
 	callKey := findIdempotencyKey(ctx, collection)
 	if callKey != "" {
-		if err := s.checkWritesBeforeLosses(ctx, collection, request.Mutation); err != nil {
+		if err := s.checkWritesBeforeLosses(ctx, collection, request.getSentMutation()); err != nil {
 			return err
 		}
-		request.ResendID = deriveResendID(callKey, collection, request.Mutation)
+		request.ResendID = deriveResendID(callKey, collection, request.getSentMutation())
 		shards := collection.GetCollection().GetShards()
 		generator.hashRanges = listLogRanges(shards, schema.HashKey(request.ResendID[:]))
 	}
@@ -134,7 +134,8 @@ func (s *Server) insertWithNewKeys(ctx context.Context, generator *keyGenerator,
 	if request.ResendID != (chunk.RequestID{}) {
 		request.FirstAutomaticID = firstID
 	}
-	result, err := s.writeUnlessEqual(ctx, *request, record.Mutation{Operation: record.Insert, Rows: rows[1:]})
+	content := record.Mutation{Operation: record.Insert, Rows: request.getSentMutation().Rows[1:]}
+	result, err := s.writeUnlessEqual(ctx, *request, content)
 	if err != nil || result.FirstAutomaticID == request.FirstAutomaticID {
 		return err
 	}

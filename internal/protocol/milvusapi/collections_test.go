@@ -41,7 +41,8 @@ func TestInvalidSchemaIsRefusedByName(t *testing.T) {
 		"schema functions": func(s *schemapb.CollectionSchema) {
 			s.Functions = []*schemapb.FunctionSchema{{Name: "f", Type: schemapb.FunctionType_TextEmbedding}}
 		},
-		"collection.ttl.seconds": func(s *schemapb.CollectionSchema) { s.Properties = makePairs("collection.ttl.seconds", "60") },
+		TTLProperty: func(s *schemapb.CollectionSchema) { s.Properties = makePairs(TTLProperty, "an hour") },
+		"ttl_field": func(s *schemapb.CollectionSchema) { s.Properties = makePairs("ttl_field", "expiry") },
 	} {
 		collectionSchema, backend := makeSchema(), &memoryBackend{}
 		modifySchema(collectionSchema)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // KeepStoredRowsHeader with the value "true" makes an upsert of seguectl import fail with ErrKeyHoldsOtherValues
@@ -19,10 +20,10 @@ var ErrKeyHoldsOtherValues = NewError(ErrAlreadyExists, "a key of the request ho
 // writeUnlessRowsDiffer writes request if each of its keys is unused or holds an equal row.
 func (s *Server) writeUnlessRowsDiffer(ctx context.Context, request *WriteRequest) error {
 	collection, mutation := request.Collection, request.Mutation
-	if err := s.checkWritesBeforeLosses(ctx, collection, mutation); err != nil {
+	if err := s.checkWritesBeforeLosses(ctx, collection, request.getSentMutation()); err != nil {
 		return err
 	}
-	request.ResendID = deriveResendID(findIdempotencyKey(ctx, collection), collection, mutation)
+	request.ResendID = deriveResendID(findIdempotencyKey(ctx, collection), collection, request.getSentMutation())
 	lastRows := indexLastRows(mutation.Rows.Keys())
 	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
 		for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {
@@ -61,6 +62,9 @@ func (s *Server) countEqualRows(
 	ctx context.Context, collection *Collection, keys *column.Column, rows column.Batch, lastRows map[string]int,
 ) (int, error) {
 	options := makeKeyLookup(collection, keys)
+	rows = slices.DeleteFunc(slices.Clone(rows), func(values column.Column) bool {
+		return schema.FindField(getSchema(collection), values.FieldID).GetHidden() == schema.WriteTimeField
+	})
 	for _, values := range rows[1:] {
 		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
 	}

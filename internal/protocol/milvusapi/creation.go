@@ -10,16 +10,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // checkCreationIsSatisfied returns ErrAlreadyExists unless existing has the schema and each setting of creation.
 func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existing *Collection) error {
-	existingSchema := proto.CloneOf(getSchema(existing))
+	existingSchema := &seguepb.Schema{Fields: schema.ListDefinedFields(getSchema(existing))}
 	for _, field := range existingSchema.GetFields() {
 		field.Metric = seguepb.Metric_METRIC_UNSPECIFIED
 	}
 	if !proto.Equal(existingSchema, creation.GetSchema()) {
 		return NewError(ErrAlreadyExists, "collection %q has a different schema", creation.GetName())
+	}
+	if ttlSeconds := getSchema(
+		existing,
+	).GetTtlSeconds(); creation.GetTtlSeconds() > 0 &&
+		creation.GetTtlSeconds() != ttlSeconds {
+		return NewError(ErrAlreadyExists, "collection %q has another value of %q; alter its properties instead",
+			creation.GetName(), TTLProperty)
 	}
 	if shardCount := max(len(existing.GetCollection().GetShards()), 1); int(creation.GetShardCount()) > shardCount {
 		return NewError(ErrAlreadyExists, "collection %q has %d shards, but shards_num is %d",

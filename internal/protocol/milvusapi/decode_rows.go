@@ -78,7 +78,9 @@ func findWrittenField(collectionSchema *seguepb.Schema, data *schemapb.FieldData
 	case data.GetIsDynamic():
 		return schema.FindDynamicField(collectionSchema)
 	case data.GetFieldName() == "":
-		return schema.FindField(collectionSchema, uint32(data.GetFieldId()))
+		if field := schema.FindField(collectionSchema, uint32(data.GetFieldId())); !schema.IsHidden(field) {
+			return field
+		}
 	}
 	return schema.FindFieldByName(collectionSchema, data.GetFieldName())
 }

@@ -85,6 +85,11 @@ func checkMessage(request any) error {
 
 // refuseUnknownMethod answers the methods that are missing from the service definition.
 func refuseUnknownMethod(fullMethod string) error {
+	if fullMethod == MethodPrefix+"AlterCollectionSchema" {
+		// After this code, pymilvus 3 adds a field by the call of Milvus 2.6. No other supported SDK has this method.
+		return status.Error(codes.Unimplemented, newUnsupportedError(
+			"the AlterCollectionSchema call; AddCollectionField is the only change of fields").Error())
+	}
 	if method, isMilvus := strings.CutPrefix(fullMethod, MethodPrefix); isMilvus {
 		return newUnsupportedMethodStatus(method)
 	}

@@ -51,7 +51,7 @@ func TestPermanentErrorTravelsInTheStatusWithBothCodes(t *testing.T) {
 func TestUnsupportedCallsAndFieldsAreNamedAndNeverUnimplemented(t *testing.T) {
 	server, _ := newTestServer(t, makeSchema())
 	connection := connectClient(t, server)
-	for _, method := range []string{"CreateResourceGroup", "CreatePartition", "MethodOfALaterRelease"} {
+	for _, method := range []string{"CreateResourceGroup", "AddCollectionFunction", "MethodOfALaterRelease"} {
 		err := connection.Invoke(t.Context(), MethodPrefix+method, &commonpb.Status{}, &commonpb.Status{})
 		assert.Equal(t, codes.InvalidArgument, status.Code(err))
 		assert.ErrorContains(t, err, method)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -41,7 +42,7 @@ func (s *Server) runHybridSearch(
 			maxSubSearchCount,
 		)
 	}
-	collection, err := s.findReadable(ctx, request.GetCollectionName(), request.GetPartitionNames())
+	collection, err := s.findReadable(ctx, request.GetCollectionName())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +67,7 @@ func (p *hybridPlan) parseHybridRequest(reservation *Reservation, request *milvu
 		return err
 	}
 	for index, search := range request.GetRequests() {
-		if err := p.addSearch(reservation, search); err != nil {
+		if err := p.addSearch(reservation, search, request.GetPartitionNames()); err != nil {
 			return fmt.Errorf("search %d: %w", index, err)
 		}
 	}
@@ -118,14 +119,23 @@ func (p *hybridPlan) parseRankParameters(pairs []*commonpb.KeyValuePair) (settin
 
 // addSearch ignores the collection, the consistency, the output fields and the rounding of request, which the SDKs copy
 // from the hybrid search or leave unset.
-func (p *hybridPlan) addSearch(reservation *Reservation, request *milvuspb.SearchRequest) error {
-	if err := cmp.Or(checkSearchFeatures(request), checkPartitions(request.GetPartitionNames()...)); err != nil {
+func (p *hybridPlan) addSearch(
+	reservation *Reservation,
+	request *milvuspb.SearchRequest,
+	partitionNames []string,
+) error {
+	if err := checkSearchFeatures(request); err != nil {
 		return err
+	}
+	if ownNames := request.GetPartitionNames(); len(partitionNames) == 0 {
+		partitionNames = ownNames
+	} else if len(ownNames) > 0 && !slices.Equal(ownNames, partitionNames) {
+		return newInvalidError("partition_names is %.255q, but the hybrid search has %.255q", ownNames, partitionNames)
 	}
 	var sub searchPlan
 	err := sub.parseRequest(reservation, p.collection, &milvuspb.SearchRequest{
 		SearchInput: request.GetSearchInput(), SearchParams: request.GetSearchParams(),
-		Dsl: request.GetDsl(), ExprTemplateValues: request.GetExprTemplateValues(),
+		Dsl: request.GetDsl(), ExprTemplateValues: request.GetExprTemplateValues(), PartitionNames: partitionNames,
 	})
 	switch {
 	case err != nil:

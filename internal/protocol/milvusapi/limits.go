@@ -1,5 +1,7 @@
 package milvusapi
 
+import "github.com/segue-db/segue/internal/model/schema"
+
 // The limits of a request. docs/guide/clients.md lists them.
 const (
 	// MaxRequestBytes bounds an encoded request.
@@ -10,7 +12,7 @@ const (
 	MaxResultBytes = 100 << 20
 
 	maxNameBytes        = 255
-	maxFieldCount       = 64
+	maxFieldCount       = schema.MaxFieldCount
 	maxVectorFieldCount = 10
 	maxShardCount       = 256
 	maxDimension        = 32768

@@ -31,7 +31,7 @@ var ErrChangeUnconfirmed = errors.New("the change may be stored, so repeat the c
 
 // nameDependentErrors are the failures without an effect that an outdated name can cause.
 var nameDependentErrors = []error{
-	ErrStaleName, ErrCollectionNotFound, ErrCollectionNotLoaded, ErrSchemaMismatch, ErrInvalid,
+	ErrStaleName, ErrCollectionNotFound, ErrCollectionNotLoaded, ErrSchemaMismatch, ErrPartitionNotFound, ErrInvalid,
 }
 
 // GetRequestedName returns the name or alias by which the client has named collection.
@@ -93,6 +93,18 @@ func (s *Server) alterIfUnchanged(ctx context.Context, name string, plan planFun
 		if !errors.Is(err, ErrConcurrentChange) || attemptCount == maxAlterAttempts {
 			return err
 		}
+	}
+}
+
+// makeReloader returns a WriteRequest.ReloadCollection that also replaces *collection.
+func (s *Server) makeReloader(collection **Collection) func(context.Context) *Collection {
+	return func(ctx context.Context) *Collection {
+		current, err := s.backend.FindCollection(ctx, GetRequestedName(*collection))
+		if err != nil || getCollectionID(current) != getCollectionID(*collection) {
+			return nil
+		}
+		*collection = current
+		return current
 	}
 }
 

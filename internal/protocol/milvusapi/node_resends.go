@@ -28,7 +28,7 @@ func findNodeCallKey(ctx context.Context) string {
 // writeForNode logs request once for callKey. If the client's clock is frozen, a new call has the key of an earlier
 // one. So a call whose ID is already logged succeeds only if request is in effect.
 func (s *Server) writeForNode(ctx context.Context, callKey string, request *WriteRequest) error {
-	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.Mutation)
+	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.getSentMutation())
 	prefix := binary.LittleEndian.Uint64(id[:])
 	request.NeedsDeliveryNotice = true
 	if s.isLookup() {

@@ -64,6 +64,7 @@ func (s *Server) setPatch(ctx context.Context, request *WriteRequest) error {
 		p.rowsByKey[key] = append(p.rowsByKey[key], row)
 	}
 	request.MergeRows, request.PatchRow = p.mergeRows, p.patchRow
+	request.ReloadCollection = s.makeReloader(&p.collection)
 	return nil
 }
 

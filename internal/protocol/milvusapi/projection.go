@@ -22,6 +22,8 @@ type projection struct {
 	dynamicKeys []string
 	// selectsKeys is set if the dynamic field is restricted to dynamicKeys.
 	selectsKeys bool
+	// maskedKeys are the names of added fields. Older rows can have such a dynamic key, which only dynamicKeys selects.
+	maskedKeys []string
 }
 
 func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projection, error) {
@@ -42,7 +44,7 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 		}
 		if name == "*" {
 			for _, field := range collectionSchema.GetFields() {
-				if !schema.IsFunctionOutput(field) {
+				if !schema.IsFunctionOutput(field) && !schema.IsHidden(field) {
 					resolved.addField(field)
 				}
 			}
@@ -64,6 +66,11 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 	resolved.selectsKeys = len(resolved.dynamicKeys) > 0 && !slices.Contains(resolved.fields, dynamicField)
 	if resolved.selectsKeys {
 		resolved.addField(dynamicField)
+	}
+	for _, field := range listAddedFields(collectionSchema) {
+		if dynamicField != nil && !slices.Contains(resolved.dynamicKeys, field.GetName()) {
+			resolved.maskedKeys = append(resolved.maskedKeys, field.GetName())
+		}
 	}
 	return resolved, nil
 }
@@ -147,20 +154,23 @@ func (p *projection) selectColumns(rows column.Batch) ([]*column.Column, error) 
 // selectValues returns values without the dynamic keys that the request does not name.
 func (p *projection) selectValues(values *column.Column) *column.Column {
 	isDynamic := func(field *seguepb.Field) bool { return field.GetDynamic() && field.GetId() == values.FieldID }
-	if p.selectsKeys && slices.ContainsFunc(p.fields, isDynamic) {
-		return selectKeys(values, p.dynamicKeys)
+	switch {
+	case p.selectsKeys && slices.ContainsFunc(p.fields, isDynamic):
+		return selectKeys(values, p.dynamicKeys, true)
+	case len(p.maskedKeys) > 0 && slices.ContainsFunc(p.fields, isDynamic):
+		return selectKeys(values, p.maskedKeys, false)
 	}
 	return values
 }
 
-// selectKeys returns a copy of a column of JSON objects that has only the given keys.
-func selectKeys(objects *column.Column, keys []string) *column.Column {
+// selectKeys returns a copy of a column of JSON objects that has only the given keys, or only the others.
+func selectKeys(objects *column.Column, keys []string, keepsListed bool) *column.Column {
 	selected := &column.Column{FieldID: objects.FieldID}
 	var text []byte
 	for row := range objects.Len() {
 		text = append(text[:0], '{')
 		for key, value := range gjson.ParseBytes(objects.Bytes(row)).ForEach {
-			if slices.Contains(keys, key.Str) {
+			if slices.Contains(keys, key.Str) == keepsListed {
 				text = append(append(append(append(text, key.Raw...), ':'), value.Raw...), ',')
 			}
 		}

@@ -121,7 +121,7 @@ func checkProperty(collectionSchema *seguepb.Schema, name, value string) error {
 	case name == "dynamicfield.enabled":
 		isSupported = isTrue == (schema.FindDynamicField(collectionSchema) != nil)
 	case slices.ContainsFunc(switchPrefixes, isPrefix):
-		isSupported = isOff(value) || value == "0" || value == "-1"
+		isSupported = isSwitchedOff(value)
 	default:
 		isSupported = ignoredProperties[name] || IsLabelProperty(name)
 	}
@@ -130,6 +130,8 @@ func checkProperty(collectionSchema *seguepb.Schema, name, value string) error {
 	}
 	return nil
 }
+
+func isSwitchedOff(value string) bool { return isOff(value) || value == "0" || value == "-1" }
 
 func isPropertyEnabled(collection *Collection, name string) bool {
 	return isAttributeTrue(collection, propertyPrefix+name)

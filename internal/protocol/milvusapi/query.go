@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -28,7 +29,11 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	case request.GetTravelTimestamp() != 0:
 		return nil, newUnsupportedError("travel_timestamp")
 	}
-	collection, err := s.findReadable(ctx, request.GetCollectionName(), request.GetPartitionNames())
+	collection, err := s.findReadable(ctx, request.GetCollectionName())
+	if err != nil {
+		return nil, err
+	}
+	partitionFilter, err := selectLoadedPartitions(collection, request.GetPartitionNames())
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +63,7 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), options.Filter); err != nil {
 		return nil, err
 	}
+	options.Filter = filter.And(options.Filter, partitionFilter)
 	response := &milvuspb.QueryResults{
 		Status:           newSuccess(),
 		CollectionName:   catalog.GetLocalName(collection),

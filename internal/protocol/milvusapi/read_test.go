@@ -106,11 +106,11 @@ func TestQueryReturnsTypedColumnsForZeroRowsAndChecksItsParameters(t *testing.T)
 	assert.NotNil(t, findFieldData(result.FieldsData, "label").GetScalars().GetStringData())
 	assert.NotNil(t, findFieldData(result.FieldsData, "id").GetScalars().GetLongData())
 	for expected, request := range map[string]*milvuspb.QueryRequest{
-		"needs a limit":      {},
-		"cannot be combined": {OutputFields: []string{"count(*)"}, QueryParams: makePairs("limit", "1")},
-		`"sum(price)"`:       {Expr: "id > 0", OutputFields: []string{"sum(price)"}},
-		"order_by_fields":    {Expr: "id > 0", QueryParams: makePairs("order_by_fields", "id")},
-		"named partitions":   {Expr: "id > 0", PartitionNames: []string{"other"}},
+		"needs a limit":        {},
+		"cannot be combined":   {OutputFields: []string{"count(*)"}, QueryParams: makePairs("limit", "1")},
+		`"sum(price)"`:         {Expr: "id > 0", OutputFields: []string{"sum(price)"}},
+		"order_by_fields":      {Expr: "id > 0", QueryParams: makePairs("order_by_fields", "id")},
+		`no partition "other"`: {Expr: "id > 0", PartitionNames: []string{"other"}},
 	} {
 		request.CollectionName = testCollectionName
 		_, err := server.Query(t.Context(), request)

@@ -314,7 +314,7 @@ func encodeDefaultValue(field *seguepb.Field) *schemapb.ValueField {
 	return value
 }
 
-// encodeSchema returns the schema as clients see it, without the dynamic field.
+// encodeSchema returns the schema as clients see it, without the dynamic field and the hidden ones.
 func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 	encoded := &schemapb.CollectionSchema{
 		Name:        catalog.GetLocalName(collection),
@@ -325,6 +325,9 @@ func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 	for _, field := range getSchema(collection).GetFields() {
 		if field.GetDynamic() {
 			encoded.EnableDynamicField = true
+			continue
+		}
+		if schema.IsHidden(field) {
 			continue
 		}
 		described := encodeField(field)

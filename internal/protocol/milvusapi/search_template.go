@@ -112,7 +112,7 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	request.CollectionName = catalog.QualifyName(database, request.GetCollectionName())
 	collection := backend.PeekCollection(request.GetCollectionName())
 	if collection == nil || collection.GetDatabase() != database ||
-		checkReadable(collection, request.GetPartitionNames()) != nil {
+		checkNotReleased(collection) != nil {
 		return nil
 	}
 	t := &searchTemplate{encoded: encoded, request: request}

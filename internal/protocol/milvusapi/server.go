@@ -11,8 +11,7 @@ import (
 
 const (
 	// protocolVersion is the Milvus release whose protocol the server follows.
-	protocolVersion  = "v2.6.18"
-	defaultPartition = "_default"
+	protocolVersion = "v2.6.18"
 	// logicalBits is the width of the counter below the milliseconds of a Milvus timestamp.
 	logicalBits = 18
 )
@@ -39,15 +38,6 @@ func toStatus(err error) (*commonpb.Status, error) {
 func makeTimestamp(unixMilliseconds int64) uint64 { return uint64(unixMilliseconds) << logicalBits }
 
 func getCurrentTimestamp() uint64 { return makeTimestamp(time.Now().UnixMilli()) }
-
-func checkPartitions(names ...string) error {
-	for _, name := range names {
-		if name != "" && name != defaultPartition {
-			return NewError(ErrPartitionNotFound, "%.255q: named partitions are not supported", name)
-		}
-	}
-	return nil
-}
 
 // Connect identifies the server to a new client.
 func (s *Server) Connect(ctx context.Context, _ *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
@@ -88,37 +78,4 @@ func (s *Server) AllocTimestamp(
 	*milvuspb.AllocTimestampRequest,
 ) (*milvuspb.AllocTimestampResponse, error) {
 	return &milvuspb.AllocTimestampResponse{Status: newSuccess(), Timestamp: getCurrentTimestamp()}, nil
-}
-
-// HasPartition reports whether the name is that of the only partition.
-func (s *Server) HasPartition(
-	ctx context.Context,
-	request *milvuspb.HasPartitionRequest,
-) (*milvuspb.BoolResponse, error) {
-	if _, err := s.backend.FindCollection(ctx, request.GetCollectionName()); err != nil {
-		return nil, err
-	}
-	return &milvuspb.BoolResponse{Status: newSuccess(), Value: request.GetPartitionName() == defaultPartition}, nil
-}
-
-// ShowPartitions returns the only partition.
-func (s *Server) ShowPartitions(
-	ctx context.Context,
-	request *milvuspb.ShowPartitionsRequest,
-) (*milvuspb.ShowPartitionsResponse, error) {
-	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
-	if err != nil {
-		return nil, err
-	}
-	if err := checkPartitions(request.GetPartitionNames()...); err != nil {
-		return nil, err
-	}
-	createdMilliseconds := collection.GetCollection().GetCreatedUnixMs()
-	return &milvuspb.ShowPartitionsResponse{
-		Status:               newSuccess(),
-		PartitionNames:       []string{defaultPartition},
-		PartitionIDs:         []int64{getCollectionID(collection)},
-		CreatedTimestamps:    []uint64{makeTimestamp(createdMilliseconds)},
-		CreatedUtcTimestamps: []uint64{uint64(createdMilliseconds)},
-	}, nil
 }

@@ -33,6 +33,12 @@ var handledFields = map[string]string{
 	"GetLoadState":                "collection_name partition_names",
 	"HasPartition":                "collection_name partition_name",
 	"ShowPartitions":              "collection_name collectionID partition_names",
+	"CreatePartition":             "collection_name partition_name",
+	"DropPartition":               "collection_name partition_name",
+	"GetPartitionStatistics":      "collection_name partition_name",
+	"LoadPartitions":              "collection_name partition_names replica_number resource_groups",
+	"ReleasePartitions":           "collection_name partition_names",
+	"AddCollectionField":          "collection_name collectionID schema",
 	"CreateAlias":                 "collection_name alias",
 	"AlterAlias":                  "collection_name alias",
 	"DropAlias":                   "alias",
@@ -73,8 +79,8 @@ var handledFields = map[string]string{
 		output_fields consistency_level use_default_consistency function_score namespace`,
 	"Query": `collection_name expr output_fields partition_names travel_timestamp guarantee_timestamp query_params
 		consistency_level use_default_consistency expr_template_values namespace`,
-	"CreateDatabase": "properties",
-	"AlterDatabase": "properties delete_keys",
+	"CreateDatabase":   "properties",
+	"AlterDatabase":    "properties delete_keys",
 	"CollectionSchema": "description fields enable_dynamic_field properties functions struct_array_fields enable_namespace",
 	"FieldSchema": `name is_primary_key description data_type type_params index_params autoID element_type default_value
 		is_dynamic is_partition_key nullable is_function_output`,

@@ -322,25 +322,3 @@ func (c *call) listAliases(ctx context.Context, parameters *collectionParameters
 	response, err := c.server.ListAliases(ctx, &milvuspb.ListAliasesRequest{CollectionName: parameters.CollectionName})
 	return returnNames(response.GetAliases(), err)
 }
-
-func (c *call) listPartitions(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.ShowPartitions(
-		ctx,
-		&milvuspb.ShowPartitionsRequest{CollectionName: parameters.CollectionName},
-	)
-	return returnNames(response.GetPartitionNames(), err)
-}
-
-func (c *call) hasPartition(
-	ctx context.Context,
-	parameters *struct{ CollectionName, PartitionName string },
-) (memberWriter, error) {
-	response, err := c.server.HasPartition(
-		ctx,
-		&milvuspb.HasPartitionRequest{
-			CollectionName: parameters.CollectionName,
-			PartitionName:  parameters.PartitionName,
-		},
-	)
-	return returnData(object{"has": response.GetValue()}, err)
-}

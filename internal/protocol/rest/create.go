@@ -217,6 +217,23 @@ func (c *call) createCollection(ctx context.Context, parameters *createParameter
 	return returnEmpty(nil, nil)
 }
 
+type addFieldParameters struct {
+	CollectionName string
+	Schema         fieldDefinition
+}
+
+func (c *call) addField(ctx context.Context, parameters *addFieldParameters) (memberWriter, error) {
+	field, err := parameters.Schema.convertToSchema(false)
+	if err != nil {
+		return nil, fmt.Errorf("field %.255q: %w", parameters.Schema.FieldName, err)
+	}
+	request := &milvuspb.AddCollectionFieldRequest{CollectionName: parameters.CollectionName}
+	if request.Schema, err = proto.Marshal(field); err != nil {
+		return nil, err
+	}
+	return returnEmpty(c.server.AddCollectionField(ctx, request))
+}
+
 // newPartialError returns the failure of a step that follows one with an effect.
 func newPartialError(progress string, err error) error {
 	if errors.Is(err, milvusapi.ErrUnavailable) {

@@ -376,8 +376,15 @@ func listEndpoints() map[string]endpoint {
 		"aliases/describe": bindParameters("DescribeAlias", (*call).describeAlias),
 		"aliases/list":     bindParameters("ListAliases", (*call).listAliases),
 
-		"partitions/list": bindParameters("ShowPartitions", (*call).listPartitions),
-		"partitions/has":  bindParameters("HasPartition", (*call).hasPartition),
+		"collections/fields/add": bindParameters("AddCollectionField", (*call).addField),
+
+		"partitions/create":    bindParameters("CreatePartition", (*call).createPartition),
+		"partitions/drop":      bindParameters("DropPartition", (*call).dropPartition),
+		"partitions/load":      bindParameters("LoadPartitions", (*call).loadPartitions),
+		"partitions/release":   bindParameters("ReleasePartitions", (*call).releasePartitions),
+		"partitions/get_stats": bindParameters("GetPartitionStatistics", (*call).getPartitionStatistics),
+		"partitions/list":      bindParameters("ShowPartitions", (*call).listPartitions),
+		"partitions/has":       bindParameters("HasPartition", (*call).hasPartition),
 
 		"databases/list":             bindParameters("ListDatabases", (*call).listDatabases),
 		"databases/describe":         bindParameters("DescribeDatabase", (*call).describeDatabase),

@@ -105,8 +105,9 @@ type executor struct {
 	views    []*shard.View
 	request  *seguepb.ReadRequest
 	response *seguepb.ReadResponse
-	schema   *seguepb.Schema
-	program  *filter.Program
+	// schema is the earliest of the views.
+	schema  *seguepb.Schema
+	program *filter.Program
 	// binding records the use of indexes.
 	binding *nodeindex.Binding
 	// After the checkpoint has stopped, the results of each stage are incomplete.
@@ -191,7 +192,9 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	if e.request.GetCount() && e.request.GetSearch() != nil {
 		return newInvalidError("count and search are both set")
 	}
-	e.schema = e.views[0].GetSchema()
+	e.schema = slices.MinFunc(e.views, func(left, right *shard.View) int {
+		return cmp.Compare(left.GetSchema().GetEpoch(), right.GetSchema().GetEpoch())
+	}).GetSchema()
 	if err := errors.Join(e.listRanges(), e.listOutputs()); err != nil {
 		return err
 	}

@@ -126,7 +126,7 @@ func (e *executor) verifyRows(rows []storedRow) error {
 	if columns == 0 {
 		return nil
 	}
-	for columnIndex := range rows[0].part.Table.Columns {
+	for columnIndex := range e.schema.GetFields() {
 		if columns&filter.GetColumnSet(columnIndex) == 0 {
 			continue
 		}

@@ -43,7 +43,7 @@ func (x *Index) newBinding(list []*Merged, view *shard.View) *Binding {
 	binding := &Binding{index: x, list: list, fields: map[int]*FieldBinding{}}
 	partIndexes := make(map[*shard.RowSet]int32, len(view.Parts))
 	for index, part := range view.Parts {
-		partIndexes[part.RowSet] = int32(index)
+		partIndexes[part.GetOrigin()] = int32(index)
 	}
 	for _, merged := range list {
 		bound := BoundIndex{Merged: merged}

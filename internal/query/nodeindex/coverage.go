@@ -53,7 +53,7 @@ func listPartSets(views []*shard.View) (sets []*partSet) {
 				if set.parts == nil {
 					sets, set.byRowSet = append(sets, set), partsByRowSet{}
 				}
-				set.parts, set.byRowSet[part.RowSet] = append(set.parts, part), part
+				set.parts, set.byRowSet[part.GetOrigin()] = append(set.parts, part), part
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func (s *partSet) listPendingParts(list []*Merged) (pending []pendingPart) {
 		}
 	}
 	for _, part := range s.parts {
-		if rest := subtractMembers(part, memberships[part.RowSet]); rest.rowCount > 0 {
+		if rest := subtractMembers(part, memberships[part.GetOrigin()]); rest.rowCount > 0 {
 			pending = append(pending, rest)
 		}
 	}

@@ -70,7 +70,14 @@ func (m *Merged) describeMembers() {
 
 // selectColumns returns those of columns whose values in parts are small enough to copy.
 func selectColumns(parts []*shard.Part, columns filter.ColumnSet) filter.ColumnSet {
-	for columnIndex, vectors := range parts[0].Vectors {
+	// The replicas of a group get an added field one after another.
+	columnCount := math.MaxInt
+	for _, part := range parts {
+		columnCount = min(columnCount, len(part.Vectors))
+	}
+	// This also omits the last bit, which would include the columns that are added later.
+	columns &= filter.GetColumnSet(columnCount) - 1
+	for columnIndex, vectors := range parts[0].Vectors[:columnCount] {
 		set := filter.GetColumnSet(columnIndex)
 		if columns&set == 0 || vectors.Vectors.Dimension > 0 {
 			continue
@@ -103,7 +110,7 @@ func buildMerged(ctx context.Context, set *partSet, pending []pendingPart, neede
 	rowCount := 0
 	for _, part := range pending[:len(inputs)] {
 		rowCount += part.rowCount
-		m.members = append(m.members, member{part.RowSet, part.rows, part.rowCount, part.CountLiveRows()})
+		m.members = append(m.members, member{part.GetOrigin(), part.rows, part.rowCount, part.CountLiveRows()})
 	}
 	m.describeMembers()
 	checkpoint := preempt.NewCheckpoint(ctx)
@@ -135,10 +142,12 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 		return m, m.prepare(ctx, needed)
 	}
 	result, checkpoint := *m, preempt.NewCheckpoint(ctx)
-	result.copiedColumns, result.Table.Columns = m.copiedColumns|missing, slices.Clone(m.Table.Columns)
+	result.copiedColumns = m.copiedColumns | missing
+	result.Table.Columns = make(column.Batch, max(len(m.Table.Columns), len(set.parts[0].Vectors)))
+	copy(result.Table.Columns, m.Table.Columns)
 	for columnIndex, vectors := range set.parts[0].Vectors {
 		if missing&filter.GetColumnSet(columnIndex) != 0 && vectors.Vectors.Dimension == 0 {
-			sources := m.listMemberColumns(columnIndex, &set.parts[0].Table.Columns[columnIndex])
+			sources := m.listMemberColumns(set, columnIndex)
 			demandBytes := countValueBytes(sources) + m.Source.RowCount*columnRowBytes
 			err := memory.RunAllocation(ctx, memory.Optional, demandBytes, func() error {
 				result.Table.Columns[columnIndex] = gatherColumn(sources, m.Source.Index, &checkpoint)
@@ -198,15 +207,16 @@ func (m *Merged) prepare(ctx context.Context, needed *needs) error {
 	return ignoreExhaustion(err)
 }
 
-// listMemberColumns returns a column of each member. That of the zero member is one null in the form of layout.
-func (m *Merged) listMemberColumns(columnIndex int, layout *column.Column) (sources []*column.Column) {
+// listMemberColumns returns a column of each member. That of the zero member is one null in the column's form.
+func (m *Merged) listMemberColumns(set *partSet, columnIndex int) (sources []*column.Column) {
+	layout := &set.parts[0].Table.Columns[columnIndex]
 	null := &column.Column{FieldID: layout.FieldID, Width: layout.Width}
 	null.AppendNull()
 	for _, known := range m.members {
 		if known.rowSet == nil {
 			sources = append(sources, null)
 		} else {
-			sources = append(sources, &known.rowSet.Table.Columns[columnIndex])
+			sources = append(sources, &set.byRowSet[known.rowSet].Table.Columns[columnIndex])
 		}
 	}
 	return sources

@@ -118,7 +118,7 @@ func (r *relocator) listMembers(previous, next partsByRowSet) (err error) {
 			return err
 		}
 		r.added = append(r.added, added)
-		r.result.members = append(r.result.members, member{rowSet: part.RowSet, rows: newRowBitmap(part.RowCount)})
+		r.result.members = append(r.result.members, member{rowSet: part.GetOrigin(), rows: newRowBitmap(part.RowCount)})
 	}
 	return nil
 }

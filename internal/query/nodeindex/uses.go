@@ -107,12 +107,12 @@ func (n *needs) isFull(structure seguepb.FilterStructure) bool {
 
 // useList decides which structures a collection has.
 type useList struct {
-	schema *seguepb.Schema
 	// fieldTargets has the target of each scalar field.
-	fieldTargets []filter.IndexTarget
+	fieldTargets atomic.Pointer[[]filter.IndexTarget]
 	keyTarget    filter.IndexTarget
-	// mutex serializes the stores to needs, and guards initialExpiryTime.
+	// mutex serializes the stores to needs, and guards schema and initialExpiryTime.
 	mutex             sync.Mutex
+	schema            *seguepb.Schema
 	needs             atomic.Pointer[needs]
 	initialExpiryTime time.Time
 }
@@ -124,21 +124,35 @@ func isInitialField(field *seguepb.Field) bool {
 }
 
 func newUseList(collection *seguepb.Schema) *useList {
-	l := &useList{schema: collection, initialExpiryTime: time.Now().Add(useTimeout)}
+	l := &useList{initialExpiryTime: time.Now().Add(useTimeout)}
+	l.extendSchema(collection)
 	l.keyTarget = filter.GetFieldTarget(collection, schema.FindPrimaryKey(collection).GetId())
 	l.needs.Store(&needs{})
 	for _, field := range collection.GetFields() {
-		if schema.IsSearchable(field) {
-			continue
-		}
-		target := filter.GetFieldTarget(collection, field.GetId())
-		l.fieldTargets = append(l.fieldTargets, target)
 		if isInitialField(field) && len(l.getNeeds().scalarTargets) < maxInitialFields {
+			target := filter.GetFieldTarget(collection, field.GetId())
 			l.ensureUseLocked(target, scalarIndex).isInitial = true
 			l.ensureUseLocked(target, copiedColumn).isInitial = true
 		}
 	}
 	return l
+}
+
+// extendSchema ignores a schema without further fields.
+func (l *useList) extendSchema(collection *seguepb.Schema) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(collection.GetFields()) <= len(l.schema.GetFields()) {
+		return
+	}
+	var targets []filter.IndexTarget
+	for _, field := range collection.GetFields() {
+		if !schema.IsSearchable(field) {
+			targets = append(targets, filter.GetFieldTarget(collection, field.GetId()))
+		}
+	}
+	l.schema = collection
+	l.fieldTargets.Store(&targets)
 }
 
 func (l *useList) getNeeds() *needs { return l.needs.Load() }
@@ -177,7 +191,7 @@ func (l *useList) recordRead(targets []filter.IndexTarget, filteredColumns filte
 	for _, target := range targets {
 		isAdded = l.recordUse(target, scalarIndex) || isAdded
 	}
-	for _, target := range l.fieldTargets {
+	for _, target := range *l.fieldTargets.Load() {
 		if filteredColumns&target.GetColumns() != 0 {
 			isAdded = l.recordUse(target, copiedColumn) || isAdded
 		}
@@ -263,6 +277,9 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 	isNew := func(known *use) bool { return !slices.Contains(previous.uses, known) }
 	return isAdded || slices.ContainsFunc(l.getNeeds().uses, isNew)
 }
+
+// ExtendSchema must precede the uses of an added field.
+func (x *Index) ExtendSchema(collection *seguepb.Schema) { x.uses.extendSchema(collection) }
 
 // SetExternalUses sets the targets that the collection declares, and the uses that the coordinator has from all nodes.
 // A replica that loads afterwards builds their structures before LoadManifest returns.

@@ -20,3 +20,6 @@ func (r *Replica) PeekView() *View { return r.view.Load() }
 
 // SweepIterations runs the periodic eviction at once.
 func (r *Replica) SweepIterations() { r.sweepIterations() }
+
+// GetRemovalCutoff returns the write time below which the view has no row.
+func (v *View) GetRemovalCutoff() int64 { return v.definition.GetRowRemoval().GetCutoffUnixMs() }

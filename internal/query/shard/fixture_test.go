@@ -94,6 +94,8 @@ type testCluster struct {
 	version format.Version
 	// labelSuffix follows each label that is not null.
 	labelSuffix string
+	// firstSerials has, by field ID, the first write with a value for a field of applyChange.
+	firstSerials map[uint32]int
 	// sortsByList orders the rows of a segment as a worker does, which lets a merged index use their refined form.
 	sortsByList bool
 
@@ -243,7 +245,7 @@ func (c *testCluster) makeBatch(rows []storedRow) column.Batch {
 		batch[3].Append(column.Cast[byte](makeVector(row.serial)))
 		// A test may add nullable fields.
 		for index := 4; index < len(batch); index++ {
-			batch[index].AppendNull()
+			c.appendAddedValue(&batch[index], row.serial)
 		}
 	}
 	return batch

@@ -48,10 +48,13 @@ func (r *Replica) LoadManifest(
 ) error {
 	r.loadMutex.Lock()
 	defer r.loadMutex.Unlock()
+	if err := r.ApplyDefinition(collection); err != nil {
+		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
+	}
 	l := &loader{Replica: r, next: &state{version: version{collection: collection, manifest: manifest}}}
 	l.next.residentColumns = new(atomic.Pointer[residentColumns])
 	r.mutex.Lock()
-	l.previous = r.state
+	l.previous, l.next.definition = r.state, r.latestDefinition
 	l.start, _ = r.AcquireView()
 	r.mutex.Unlock()
 	if l.start != nil {
@@ -97,6 +100,8 @@ type loader struct {
 	replayedCount int
 	isSwapped     bool
 }
+
+func (l *loader) getSchema() *seguepb.Schema { return l.next.definition.GetSchema() }
 
 func (l *loader) getFlushSequence() uint64 { return l.next.manifest.GetContents().GetFlushSequence() }
 
@@ -256,7 +261,7 @@ func (l *loader) decodeCodebooks(references map[uint64]*seguepb.CodebookReferenc
 			return fmt.Errorf("codebook %d: %w", id, err)
 		}
 		if field := schema.FindField(
-			l.config.Schema,
+			l.getSchema(),
 			reference.GetFieldId(),
 		); !schema.IsVector(field) ||
 			decoded.Dimension() != int(field.GetDimension()) {
@@ -278,8 +283,8 @@ func (l *loader) decodeCodebooks(references map[uint64]*seguepb.CodebookReferenc
 func (l *loader) loadSegments(ctx context.Context) error {
 	contents := l.next.manifest.GetContents()
 	reusable := map[string]liveSegment{}
-	if l.previous != nil {
-		for _, segment := range l.previous.segments {
+	if l.start != nil {
+		for _, segment := range l.start.segments {
 			reusable[segment.metadata.GetId()] = segment
 		}
 	}
@@ -353,6 +358,7 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	}
 	l.advisePaging(ctx, result)
 	result.deleteRowsOutside(l.config.Shard.GetRange())
+	result.deleteRemovedRows(result.deletes, schema.ListRemovalRules(l.next.definition, nil), 0)
 	return result, nil
 }
 
@@ -422,9 +428,9 @@ func (r *Replica) openTombstones(source *version, appliedSequence uint64) ([]tom
 
 // prepareTail shares the current tail if the load changes nothing in it, and otherwise starts a new one.
 func (l *loader) prepareTail() {
-	codebooks := make([]*ivf.Codebook, len(l.config.Schema.GetFields()))
-	for _, field := range l.config.Schema.GetFields() {
-		codebooks[filter.GetColumnIndex(l.config.Schema, field.GetId())] = l.codebooks[schema.FindActiveCodebook(l.next.collection, field.GetId()).GetId()]
+	codebooks := make([]*ivf.Codebook, len(l.getSchema().GetFields()))
+	for _, field := range l.getSchema().GetFields() {
+		codebooks[filter.GetColumnIndex(l.getSchema(), field.GetId())] = l.codebooks[schema.FindActiveCodebook(l.next.collection, field.GetId()).GetId()]
 	}
 	if l.start != nil && l.start.endSequence >= l.getFlushSequence() {
 		steps := l.start.history.steps
@@ -441,7 +447,7 @@ func (l *loader) prepareTail() {
 			return
 		}
 	}
-	l.privateTail = newTail(l.config.Schema, codebooks)
+	l.privateTail = newTail(l.next.definition, codebooks)
 	l.next.tail = l.privateTail
 }
 
@@ -477,6 +483,9 @@ func (l *loader) replay(view *View) {
 func (l *loader) replayLog(ctx context.Context) error {
 	view, demandBytes := l.view.Load(), 0
 	if view != nil && l.privateTail != nil {
+		if err := l.privateTail.applyDefinition(view.definition); err != nil {
+			return err
+		}
 		steps, growthBytes := l.listPendingSteps(view), 0
 		demandBytes = view.estimateReplayBytes(steps)
 		l.privateTail.forEachGrowth(
@@ -519,6 +528,9 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return false, ErrNotLoaded
+	}
+	if err := l.next.applyDefinition(l.latestDefinition); err != nil {
+		return false, err
 	}
 	l.next.endSequence = max(l.getFlushSequence(), 1)
 	if current := l.view.Load(); current != nil {

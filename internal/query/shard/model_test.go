@@ -196,6 +196,14 @@ func generateKey(random *rand.Rand) int {
 
 // generateHistory writes a log, with flushes, compactions and codebooks in both format generations.
 func generateHistory(t *testing.T, seed uint64) (*testCluster, *rand.Rand) {
+	return generateHistoryWith(t, seed, func(*testCluster, int) {})
+}
+
+func generateHistoryWith(
+	t *testing.T,
+	seed uint64,
+	beforeStep func(c *testCluster, step int),
+) (*testCluster, *rand.Rand) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	c := newTestCluster(
 		t,
@@ -205,6 +213,7 @@ func generateHistory(t *testing.T, seed uint64) (*testCluster, *rand.Rand) {
 	previousFlush := uint64(1)
 	for step := range 60 {
 		c.version = format.Version(1 + step/30)
+		beforeStep(c, step)
 		switch flushed, choice := c.getLatest().manifest.Contents.FlushSequence, random.IntN(10); {
 		case step == 10 || step == 40:
 			c.trainCodebook(2000)

@@ -29,7 +29,7 @@ func requestHugePages(ctx context.Context, data []byte) {
 // advisePaging tells the kernel how searches read the parts of a new segment that are not resident.
 func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if !areResident(segment.ranges[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].index) {
+		if !areResident(segment.ranges[filter.GetColumnIndex(l.getSchema(), reference.GetFieldId())].index) {
 			requestHugePages(ctx, l.next.files.getData(reference.GetFile()))
 		}
 	}

@@ -28,6 +28,7 @@ var ErrNotLoaded = errors.New("replica is not loaded")
 
 // Config describes a replica.
 type Config struct {
+	// Schema is the initial one.
 	Schema *seguepb.Schema
 	Shard  *seguepb.Shard
 	Codecs codec.Set
@@ -69,6 +70,8 @@ type Replica struct {
 	mutex    sync.Mutex
 	state    *state
 	isClosed bool
+	// latestDefinition is also that of state, unless state is nil.
+	latestDefinition *seguepb.CollectionRecord
 
 	// These are last, so that their stores do not invalidate the cache line of view.
 	probedLists, scannedCodes, refinedRows, exactRows atomic.Int64
@@ -86,7 +89,10 @@ func NewReplica(config Config) (*Replica, error) {
 	case len(config.Codecs.Segments) == 0 || len(config.Codecs.Records) == 0 || len(config.Codecs.Indexes) == 0 || len(config.Codecs.Tombstones) == 0:
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
-	return &Replica{config: config, files: filecache.NewGroup(config.Files, config.OnDamage)}, nil
+	return &Replica{
+		config: config, files: filecache.NewGroup(config.Files, config.OnDamage),
+		latestDefinition: &seguepb.CollectionRecord{Schema: config.Schema},
+	}, nil
 }
 
 // runGuarded must enclose every goroutine's access to the replica's files, since any of them can be unreadable.
@@ -100,13 +106,17 @@ func (r *Replica) Apply(batch wal.Batch) error {
 }
 
 func (r *Replica) applyBatch(batch wal.Batch) error {
+	view := r.view.Load()
+	if view == nil {
+		return ErrNotLoaded
+	}
 	mutations := make([]record.Mutation, len(batch.Entries))
 	for index, entry := range batch.Entries {
 		if entry.Position.Sequence() < r.GetEndSequence() {
 			continue
 		}
 		var err error
-		if mutations[index], err = r.decodeEntry(entry, batch.EndSequence); err != nil {
+		if mutations[index], err = r.decodeEntry(view.GetSchema(), entry, batch.EndSequence); err != nil {
 			return fmt.Errorf(
 				"shard %d: log record at sequence %d: %w",
 				r.config.Shard.GetId(),
@@ -125,6 +135,9 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if batch.EndSequence <= current.endSequence {
 		return nil
 	}
+	if err := padMutations(current.definition.GetSchema(), mutations); err != nil {
+		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
+	}
 	if err := current.tail.checkCapacity(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}
@@ -141,12 +154,14 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	return nil
 }
 
-func (r *Replica) decodeEntry(entry wal.Entry, endSequence uint64) (record.Mutation, error) {
+func (r *Replica) decodeEntry(
+	collectionSchema *seguepb.Schema, entry wal.Entry, endSequence uint64,
+) (record.Mutation, error) {
 	recordCodec, err := r.config.Codecs.Records.Find(entry.Version)
 	if err != nil {
 		return record.Mutation{}, err
 	}
-	mutation, err := recordCodec.Decode(r.config.Schema, entry.Data)
+	mutation, err := recordCodec.Decode(collectionSchema, entry.Data)
 	if err == nil && (mutation.Rows.Len() != entry.RowCount || entry.Position.Sequence() >= endSequence) {
 		err = format.NewCorruptError(
 			format.KindRecord,

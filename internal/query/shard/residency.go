@@ -67,7 +67,7 @@ func (l *loader) copySearchedRanges(ctx context.Context, added *openSegment) {
 	for columnIndex, ranges := range added.ranges {
 		var useTime time.Time
 		for _, previous := range l.start.segments {
-			for _, r := range previous.ranges[columnIndex].values {
+			for _, r := range previous.getValueRanges(columnIndex) {
 				if r.GetUseTime().After(useTime) {
 					useTime = r.GetUseTime()
 				}
@@ -109,5 +109,13 @@ func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
 
 // needsVerification reports whether the values of a column that were read before the call can be damaged.
 func (s *RowSet) needsVerification(columnIndex int) bool {
-	return s.segment != nil && !areResident(s.segment.ranges[columnIndex].values)
+	return s.segment != nil && !areResident(s.segment.getValueRanges(columnIndex))
+}
+
+// getValueRanges accepts a column that was added after the segment's load.
+func (s *openSegment) getValueRanges(columnIndex int) []*filecache.Range {
+	if columnIndex >= len(s.ranges) {
+		return nil
+	}
+	return s.ranges[columnIndex].values
 }

@@ -57,7 +57,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 		files = append(files, l.next.files.getData(reference))
 		openFiles = append(openFiles, l.next.files.byKey[reference.GetKey()].File)
 	}
-	reader, err := segmentCodec.Open(l.config.Schema, files)
+	reader, err := segmentCodec.Open(l.getSchema(), files)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 			metadata.GetRowCount(),
 		)
 	}
-	columns := schema.NewBatch(l.config.Schema)
+	columns := schema.NewBatch(l.getSchema())
 	result := &openSegment{metadata: metadata, reader: reader, files: files}
 	result.verifier = l.files.NewBlockVerifier(openFiles...)
 	result.segment = result
@@ -77,7 +77,7 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}, Verifier: &result.RowSet}
 	result.Vectors = make([]ivf.Source, len(columns))
 	for index, layout := range columns {
-		if schema.IsVector(schema.FindField(l.config.Schema, layout.FieldID)) {
+		if schema.IsVector(schema.FindField(l.getSchema(), layout.FieldID)) {
 			result.Vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
 		} else {
 			columns[index], err = result.readColumn(layout)
@@ -143,7 +143,7 @@ func (l *loader) decodeIndex(target *openSegment, reference *seguepb.IndexRefere
 			target.reader.RowCount(),
 		)
 	}
-	columnIndex := filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())
+	columnIndex := filter.GetColumnIndex(l.getSchema(), reference.GetFieldId())
 	source := &target.Vectors[columnIndex]
 	target.ranges[columnIndex].index = filecache.FindRanges([]*filecache.File{file}, filecache.IndexPriority, file.Data)
 	// Searches and merges use the offsets without a check.

@@ -46,7 +46,7 @@ func listTermColumns(collection *seguepb.Schema) (columns []termColumn) {
 func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 	target.Terms = make([]*text.Index, len(target.Table.Columns))
 	checkpoint := preempt.NewCheckpoint(ctx)
-	for _, source := range listTermColumns(l.config.Schema) {
+	for _, source := range listTermColumns(l.getSchema()) {
 		values := &target.Table.Columns[source.columnIndex]
 		if target.Terms[source.columnIndex] != nil {
 			continue
@@ -69,8 +69,8 @@ func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 func (r *Replica) EstimateTermBytes(batch wal.Batch) (byteCount int64) {
 	// A smaller batch adds at most 3 MiB, and usually has the factor of repeated terms.
 	const minSampledBytes, usualFactor = 64 << 10, 2
-	sources := listTermColumns(r.config.Schema)
-	if len(sources) == 0 {
+	sources, view := listTermColumns(r.config.Schema), r.view.Load()
+	if len(sources) == 0 || view == nil {
 		return 0
 	}
 	if batchBytes := EstimateBatchBytes(batch); batchBytes < minSampledBytes {
@@ -79,7 +79,7 @@ func (r *Replica) EstimateTermBytes(batch wal.Batch) (byteCount int64) {
 	columns := make([]column.Column, len(sources))
 	for _, entry := range batch.Entries {
 		// Apply reports an invalid entry.
-		mutation, _ := r.decodeEntry(entry, batch.EndSequence)
+		mutation, _ := r.decodeEntry(view.GetSchema(), entry, batch.EndSequence)
 		for index, source := range sources {
 			for row := 0; source.columnIndex < len(mutation.Rows) && row < mutation.Rows.Len(); row++ {
 				columns[index].Append(mutation.Rows[source.columnIndex].Bytes(row))

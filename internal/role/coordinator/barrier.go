@@ -67,6 +67,9 @@ func (e *catalogEditor) runMissingBarriers(ctx context.Context) {
 	for syncutil.Sleep(ctx, barrierCheckInterval) {
 		// changeNumber is one interval old, so a call that succeeds has usually run its own barrier.
 		err := e.confirmChanges(ctx, changeNumber)
+		if err == nil && !e.hasCurrentSchemaEpochs() {
+			err = e.runExclusively(ctx, e.publishSchemaEpochs)
+		}
 		if err == nil {
 			err = e.storeMissingSchemaRevisions(ctx)
 		}

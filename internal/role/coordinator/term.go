@@ -112,6 +112,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.editor.runPurges(t.ctx) })
 	t.running.Go(func() { t.editor.runMissingBarriers(t.ctx) })
 	t.running.Go(func() { t.editor.runCreationCompletions(t.ctx) })
+	t.running.Go(func() { t.editor.runExpiry(t.ctx) })
 	t.running.Go(func() { t.end(t.waitForLeaderFault()) })
 	t.running.Go(t.probeWrites)
 	t.running.Go(t.probePorts)

@@ -56,6 +56,7 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 		RequiredFeatures: uint64(r.requiredFeatures),
 		Iteration:        r.iteration,
 		Rank:             r.rank,
+		SchemaEpoch:      r.schemaEpoch,
 	}
 	if r.compound != nil {
 		e.request.SubSearches = r.compound.messages

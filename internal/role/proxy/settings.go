@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -98,7 +99,7 @@ func mergeSettings(routed, stored *seguepb.CollectionRecord) *seguepb.Collection
 	}
 	merged := proto.CloneOf(routed)
 	merged.Header, merged.Schema, merged.Attributes = stored.GetHeader(), stored.GetSchema(), stored.GetAttributes()
-	merged.ReplicaCount = stored.GetReplicaCount()
+	merged.ReplicaCount, merged.RowRemoval = stored.GetReplicaCount(), stored.GetRowRemoval()
 	return merged
 }
 
@@ -111,6 +112,9 @@ func hasSameSettings(left, right *seguepb.CollectionRecord, name string) bool {
 		})
 		return attributes
 	}
-	return left == right || proto.Equal(left.GetSchema(), right.GetSchema()) &&
+	// A further partition leaves the epoch as it is.
+	isEqual := func(left, right *seguepb.Field) bool { return proto.Equal(left, right) }
+	return left == right || left.GetSchema().GetEpoch() == right.GetSchema().GetEpoch() &&
+		slices.EqualFunc(left.GetSchema().GetFields(), right.GetSchema().GetFields(), isEqual) &&
 		maps.EqualFunc(selectAttributes(left), selectAttributes(right), bytes.Equal)
 }

@@ -27,6 +27,7 @@ func (c *component) updateIndexesLocked() {
 		}
 		if index.collection != collection || index.sharedUses != sharedUses {
 			index.collection, index.sharedUses = collection, sharedUses
+			index.ExtendSchema(collection.GetSchema())
 			index.SetExternalUses(milvusapi.ListDeclaredTargets(collection), sharedUses)
 		}
 		indexes[collection.GetId()] = index

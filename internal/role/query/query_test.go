@@ -116,7 +116,9 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 
 func (f *fixture) appendChunk(records record.Codec) {
 	rows := schema.NewBatch(f.collection.GetSchema())
-	rows.Keys().AppendInt64(int64(f.logEnd))
+	for index := range rows {
+		rows[index].AppendInt64(int64(f.logEnd))
+	}
 	data, err := records.Encode(f.collection.GetSchema(), record.Mutation{Operation: record.Insert, Rows: rows})
 	require.NoError(f.t, err)
 	object, _ := chunk.EncodeData(chunk.Identity{Sequence: f.logEnd}, nil, []*seguepb.LogRecord{

@@ -37,6 +37,8 @@ var statusCodes = []struct {
 	{ErrMissingCapability, codes.FailedPrecondition},
 	{format.ErrUnsupportedVersion, codes.FailedPrecondition},
 	{gate.ErrRefused, codes.FailedPrecondition},
+	// The next attempt has the current schema.
+	{format.ErrUnknownColumns, codes.Aborted},
 	{format.ErrCorrupt, codes.DataLoss},
 	{objstore.ErrNotFound, codes.NotFound},
 	{objstore.ErrPreconditionFailed, codes.AlreadyExists},

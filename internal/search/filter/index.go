@@ -152,7 +152,13 @@ func (t *Table) CountIndexedRows(target IndexTarget) int {
 }
 
 // CountRows returns the number of rows in the column of target.
-func (t *Table) CountRows(target IndexTarget) int { return t.Columns[target.source.columnIndex].Len() }
+func (t *Table) CountRows(target IndexTarget) int {
+	if target.source.columnIndex >= len(t.Columns) {
+		// The field was added after the table was made.
+		return 0
+	}
+	return t.Columns[target.source.columnIndex].Len()
+}
 
 // VisitIndexMemory visits the memory that a search of the scalar indexes reads at random.
 func (t *Table) VisitIndexMemory(visit func([]byte)) {

@@ -58,7 +58,8 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		for _, field := range record.GetSchema().GetFields() {
 			isAdded := schema.FindFieldByName(previous.GetSchema(), field.GetName()) == nil ||
 				slices.Contains(inheritedNames, field.GetName())
-			if isAdded && (field.GetNullable() || field.DefaultValue != nil || field.GetDynamic()) {
+			if isAdded && !schema.IsHidden(field) &&
+				(field.GetNullable() || field.DefaultValue != nil || field.GetDynamic()) {
 				addedNames = append(addedNames, field.GetName())
 			}
 		}
@@ -76,6 +77,18 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		return ErrUnchanged
 	}
 	return nil
+}
+
+// RecordAddedField stores that a cached schema of each of names can lack an added field. With a dynamic field, an SDK
+// sends the values of unknown fields as keys, so they are never discarded.
+func RecordAddedField(record *seguepb.CollectionRecord, names []string, fieldName string) {
+	if schema.FindDynamicField(record.GetSchema()) != nil {
+		return
+	}
+	for _, name := range names {
+		extendFieldList(record, addedFieldsPrefix+name, []string{fieldName})
+		record.Attributes[nameVersionPrefix+name] = strconv.AppendUint(nil, getNameVersion(record, name)+1, 10)
+	}
 }
 
 func extendFieldList(record *seguepb.CollectionRecord, attribute string, fieldNames []string) (isChanged bool) {

@@ -23,6 +23,8 @@ type directoryIndex struct {
 	names *seguepb.Directory
 	// isWritable has every listed collection, and is false for a dropped one.
 	isWritable map[uint64]bool
+	// schemaEpochs is that of the directory.
+	schemaEpochs map[uint64]uint64
 }
 
 func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
@@ -31,7 +33,8 @@ func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
 			Header: directory.GetHeader(), Collections: directory.GetCollections(), Aliases: directory.GetAliases(),
 			Databases: directory.GetDatabases(),
 		},
-		isWritable: make(map[uint64]bool, len(directory.GetCollections())),
+		isWritable:   make(map[uint64]bool, len(directory.GetCollections())),
+		schemaEpochs: directory.GetSchemaEpochs(),
 	}
 	for name, collectionID := range directory.GetCollections() {
 		index.isWritable[collectionID] = !catalog.IsReservedName(name)
@@ -109,6 +112,11 @@ func (v *directoryView) acceptsRecords(name string, records []*seguepb.LogRecord
 		}
 	}
 	return true
+}
+
+// acceptsSchemaEpoch is like acceptsRecords for the schema with which they were built.
+func (v *directoryView) acceptsSchemaEpoch(request *seguepb.AppendIfRequest) bool {
+	return len(request.Append.Records) == 0 || request.SchemaEpoch >= v.latest.Load().schemaEpochs[request.CollectionId]
 }
 
 // refreshUnlessAccepted precedes admission. It reads the directory if the view would refuse records, because

@@ -35,6 +35,8 @@ var (
 	ErrNoOwner = fmt.Errorf("%w: no active log owner", ErrNotLogged)
 	// ErrCollectionDropped is an ErrNotLogged: a record's collection is dropped, or has lost Request.CollectionName.
 	ErrCollectionDropped = fmt.Errorf("%w: collection is dropped or has another name", ErrNotLogged)
+	// ErrSchemaOutdated is an ErrNotLogged: the collection's schema has a later epoch than Request.SchemaEpoch.
+	ErrSchemaOutdated = fmt.Errorf("%w: the collection's schema has changed", ErrNotLogged)
 	// ErrInvalidRecords is an ErrNotLogged: the records are malformed or exceed a limit.
 	ErrInvalidRecords = fmt.Errorf("%w: invalid records", ErrNotLogged)
 	// ErrRequestIDsLost is an ErrNotLogged: the owner cannot tell whether the request is a resend.

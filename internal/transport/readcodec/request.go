@@ -70,6 +70,8 @@ func (d *RequestDecoder) DecodeRequest(encoded []byte) error {
 			request.Rank = uint32(r.value)
 		case 15<<3 | varintType:
 			request.RequiredFeatures = r.value
+		case 40<<3 | varintType:
+			request.SchemaEpoch = r.value
 		default:
 			r.mergeField(request)
 		}

@@ -173,12 +173,9 @@ func (w *workload) checkCatalogCalls(ctx context.Context) {
 	}
 	counts := requireSuccess(w.client.Query(ctx, milvusclient.NewQueryOption(alias).WithOutputFields("count(*)")))
 	requireKeys("count", getIntegers(counts.GetColumn("count(*)")), []int64{int64(len(w.liveKeys))})
-	if err := w.client.CreatePartition(
-		ctx,
-		milvusclient.NewCreatePartitionOption(w.collection, "other"),
-	); err == nil ||
-		!strings.Contains(err.Error(), "CreatePartition") {
-		log.Panicf("CreatePartition returned %v, expected an error that names the call", err)
+	err := w.client.CreateResourceGroup(ctx, milvusclient.NewCreateResourceGroupOption("other"))
+	if err == nil || !strings.Contains(err.Error(), "CreateResourceGroup") {
+		log.Panicf("CreateResourceGroup returned %v, expected an error that names the call", err)
 	}
 	requireNoError(w.client.DropAlias(ctx, milvusclient.NewDropAliasOption(alias)))
 	requireNoError(w.client.DropCollection(ctx, milvusclient.NewDropCollectionOption(w.collection)))

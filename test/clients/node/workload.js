@@ -87,7 +87,7 @@ async function checkCatalogCalls() {
   const { compactionID } = await requireSuccess(client.compact({ collection_name }));
   while ((await requireSuccess(client.getCompactionState({ compactionID }))).state !== "Completed") await setTimeout(50);
   assert.equal((await requireSuccess(client.count({ collection_name: alias }))).data, liveKeys.size);
-  await assert.rejects(client.createPartition({ collection_name, partition_name: "other" }), /CreatePartition/);
+  await assert.rejects(client.createResourceGroup({ resource_group: "other" }), /CreateResourceGroup/);
   await requireSuccess(client.dropAlias({ alias }));
   await requireSuccess(client.dropCollection({ collection_name }));
   assert.equal((await client.hasCollection({ collection_name })).value, false);

@@ -218,8 +218,8 @@ def test_invalid_requests_are_named_and_write_nothing(
         client.query(name, "color == 1")
     with pytest.raises(MilvusException, match="group_by_field"):
         client.search(name, [[1.0, 2.0]], group_by_field="vector")
-    with pytest.raises(grpc.RpcError, match="CreatePartition"):
-        client.create_partition(name, "other")
+    with pytest.raises(grpc.RpcError, match="CreateResourceGroup"):
+        client.create_resource_group("other")
     with pytest.raises(MilvusException, match="collection not found"):
         client.query("missing", "id > 0")
     assert count_rows(client, name) == 0
@@ -262,3 +262,18 @@ def test_compaction_completes_and_drops_deleted_rows(
         == 500
     )
     assert count_rows(client, name) == 500
+
+
+def test_schema_changes_need_generation_3(client: MilvusClient, name: str) -> None:
+    remedy = "run `seguectl upgrade finalize`"
+    with pytest.raises(MilvusException, match=remedy):
+        client.create_collection(name, 2, properties={"collection.ttl.seconds": 60})
+    client.create_collection(name, 2)
+    with pytest.raises(MilvusException, match=remedy):
+        client.add_collection_field(name, "size", DataType.INT64, nullable=True)
+    with pytest.raises(MilvusException, match=remedy):
+        client.create_partition(name, "us")
+    with pytest.raises(MilvusException, match=remedy):
+        client.alter_collection_properties(name, {"collection.ttl.seconds": 60})
+    client.alter_collection_properties(name, {"collection.ttl.seconds": 0})
+    client.drop_partition(name, "us")

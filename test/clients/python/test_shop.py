@@ -49,3 +49,10 @@ def test_sample_shop(tmp_path: Path) -> None:
         lines = run_shop(storefront, *search, "brisk")
         assert [line.split()[:2] for line in lines] == [[variant_id, "0.50"]]
         assert run_shop(storefront, *search, "corvo") == []
+
+        run_shop(operator, "add-ratings")
+        search = ["search", "boots", "--min-rating", "4"]
+        assert run_shop(storefront, *search) == []
+        run_shop(operator, "update", variant_id, "--rating", "4.5")
+        lines = run_shop(storefront, *search)
+        assert [line.split()[:2] for line in lines] == [[variant_id, "0.50"]]

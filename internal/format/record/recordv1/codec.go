@@ -27,6 +27,7 @@ import (
 	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -98,8 +99,11 @@ func (Codec) Decode(schema *seguepb.Schema, data []byte) (record.Mutation, error
 		return record.Mutation{}, err
 	}
 	mutation, err := decodeMutation(schema, payload)
+	if err != nil && !errors.Is(err, format.ErrCorrupt) {
+		err = format.NewCorruptError(format.KindRecord, "%v", err)
+	}
 	if err != nil {
-		return record.Mutation{}, format.NewCorruptError(format.KindRecord, "%v", err)
+		return record.Mutation{}, err
 	}
 	return mutation, nil
 }
@@ -146,7 +150,7 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (record.Mutation, er
 		return record.Mutation{}, fmt.Errorf("an upsert has %d deletes and %d inserts", deleteCount, insertCount)
 	}
 	rows, rowCount := record.NewBatch(schema, operation), max(deleteCount, insertCount)
-	allowsNulls := make([]bool, len(rows))
+	allowsNulls, addedDefaults := make([]bool, len(rows)), listAddedDefaults(schema)
 	for index := range rows {
 		allowsNulls[index] = columnar.AllowsNulls(schema, rows[index].FieldID)
 		rows[index].Data = make([]byte, 0, min(rowCount*rows[index].Width, len(payload)))
@@ -158,7 +162,7 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (record.Mutation, er
 		if operation == record.Delete {
 			err = appendValue(rows.Keys(), deletedKey)
 		} else {
-			err = decodeRow(rows, allowsNulls, insertedRow)
+			err = decodeRow(rows, allowsNulls, addedDefaults, insertedRow)
 		}
 		if err == nil && operation == record.Upsert && !bytes.Equal(deletedKey, rows.Keys().Bytes(row)) {
 			err = errors.New("the deleted key differs from the inserted key")
@@ -170,7 +174,18 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (record.Mutation, er
 	return record.Mutation{Operation: operation, Rows: rows}, nil
 }
 
-func decodeRow(rows column.Batch, allowsNulls []bool, data []byte) error {
+// listAddedDefaults returns, by column, the default of each added field. Such a field is never null.
+func listAddedDefaults(collectionSchema *seguepb.Schema) [][]byte {
+	defaults := make([][]byte, len(collectionSchema.GetFields()))
+	for index, field := range collectionSchema.GetFields() {
+		if schema.IsAdded(field) {
+			defaults[index] = field.DefaultValue
+		}
+	}
+	return defaults
+}
+
+func decodeRow(rows column.Batch, allowsNulls []bool, addedDefaults [][]byte, data []byte) error {
 	for index := range rows {
 		values := &rows[index]
 		value, found := consumeField(&data, protowire.Number(values.FieldID))
@@ -179,6 +194,8 @@ func decodeRow(rows column.Batch, allowsNulls []bool, data []byte) error {
 			if err := appendValue(values, value); err != nil {
 				return err
 			}
+		case addedDefaults[index] != nil:
+			values.Append(addedDefaults[index])
 		case allowsNulls[index]:
 			values.AppendNull()
 		default:
@@ -186,7 +203,7 @@ func decodeRow(rows column.Batch, allowsNulls []bool, data []byte) error {
 		}
 	}
 	if len(data) > 0 {
-		return fmt.Errorf("%d bytes belong to no field of the schema", len(data))
+		return fmt.Errorf("%w: %d bytes belong to no field of the schema", format.ErrUnknownColumns, len(data))
 	}
 	return nil
 }

@@ -9,12 +9,14 @@ package recordv2
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
@@ -57,13 +59,16 @@ func (Codec) Decode(schema *seguepb.Schema, data []byte) (record.Mutation, error
 		return record.Mutation{}, err
 	}
 	mutation, err := decodeMutation(schema, payload)
+	if err != nil && !errors.Is(err, format.ErrCorrupt) {
+		err = format.NewCorruptError(format.KindRecord, "%v", err)
+	}
 	if err != nil {
-		return record.Mutation{}, format.NewCorruptError(format.KindRecord, "%v", err)
+		return record.Mutation{}, err
 	}
 	return mutation, nil
 }
 
-func decodeMutation(schema *seguepb.Schema, payload []byte) (mutation record.Mutation, err error) {
+func decodeMutation(collectionSchema *seguepb.Schema, payload []byte) (mutation record.Mutation, err error) {
 	if len(payload) < prefixSize {
 		return mutation, fmt.Errorf("payload has %d bytes, expected at least %d", len(payload), prefixSize)
 	}
@@ -72,7 +77,13 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (mutation record.Mut
 		return mutation, fmt.Errorf("operation %d is outside [%d, %d]", operation, record.Insert, record.Delete)
 	}
 	mutation.Operation = record.Operation(operation)
-	mutation.Rows = record.NewBatch(schema, mutation.Operation)
+	mutation.Rows = record.NewBatch(collectionSchema, mutation.Operation)
+	if mutation.Operation != record.Delete {
+		if err := columnar.CheckFieldCount(format.KindRecord, collectionSchema, columnCount); err != nil {
+			return mutation, err
+		}
+		mutation.Rows = mutation.Rows[:columnCount]
+	}
 	if columnCount != len(mutation.Rows) {
 		return mutation, fmt.Errorf("column count is %d, expected %d", columnCount, len(mutation.Rows))
 	}
@@ -82,12 +93,20 @@ func decodeMutation(schema *seguepb.Schema, payload []byte) (mutation record.Mut
 		if mutation.Rows[index], payload, err = columnar.ParseBlock(payload); err != nil {
 			return mutation, err
 		}
-		if err := columnar.ValidateColumn(schema, &layout, &mutation.Rows[index], mutation.Rows.Len()); err != nil {
+		if err := columnar.ValidateColumn(
+			collectionSchema,
+			&layout,
+			&mutation.Rows[index],
+			mutation.Rows.Len(),
+		); err != nil {
 			return mutation, err
 		}
 	}
 	if len(payload) > 0 {
 		return mutation, fmt.Errorf("payload has %d trailing bytes", len(payload))
 	}
-	return mutation, nil
+	if mutation.Operation != record.Delete {
+		mutation.Rows, err = schema.AppendPadding(collectionSchema, mutation.Rows, mutation.Rows.Len())
+	}
+	return mutation, err
 }

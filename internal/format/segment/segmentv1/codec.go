@@ -10,7 +10,9 @@
 package segmentv1
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -74,20 +76,22 @@ func (c Codec) Open(schema *seguepb.Schema, files [][]byte) (segment.Reader, err
 
 // OpenObjects implements segment.Codec.
 func (Codec) OpenObjects(schema *seguepb.Schema, objects []segment.Object) (segment.Reader, error) {
-	result := &reader{schema: schema, layout: segment.NewBatch(schema), objects: objects}
+	storedSchema, countError := segment.FindStoredSchema(schema, len(objects))
 	if len(objects) == 0 {
-		return nil, newCorruptError("file count is 0, expected %d", len(result.layout))
+		return nil, countError
 	}
+	result := &reader{schema: cmp.Or(storedSchema, schema), objects: objects}
+	result.layout = segment.NewBatch(result.schema)
 	// The version is checked before the file count, which differs between versions.
 	header, err := result.readBlockHeader(0)
-	if err != nil {
+	if errors.Is(err, format.ErrUnsupportedVersion) {
 		return nil, err
 	}
-	if len(objects) != len(result.layout) {
-		return nil, newCorruptError("file count is %d, expected %d", len(objects), len(result.layout))
+	if err := cmp.Or(countError, err); err != nil {
+		return nil, err
 	}
 	result.rowCount = header.RowCount
-	return result, nil
+	return segment.AddPadding(result, result.schema, schema), nil
 }
 
 func newCorruptError(message string, arguments ...any) error {

@@ -76,7 +76,7 @@ func (Codec) OpenObjects(schema *seguepb.Schema, objects []segment.Object) (segm
 	if len(objects) != 1 {
 		return nil, newCorruptError("file count is %d, expected 1", len(objects))
 	}
-	return result, nil
+	return segment.AddPadding(result, result.schema, schema), nil
 }
 
 func newCorruptError(message string, arguments ...any) error {

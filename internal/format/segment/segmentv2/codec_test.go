@@ -158,7 +158,7 @@ func FuzzDirectory(f *testing.F) {
 		), segment.NewBatch(
 			schema,
 		)
-		parsed, err := parseDirectory(text, schema, layout, len(data))
+		parsed, _, err := parseDirectory(text, schema, len(data))
 		if err != nil {
 			require.ErrorIs(t, err, format.ErrCorrupt)
 			return

@@ -8,6 +8,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/columnar"
+	"github.com/segue-db/segue/internal/format/segment"
 	"github.com/segue-db/segue/internal/model/column"
 )
 
@@ -62,22 +63,25 @@ func (d *directory) encode() string {
 	return base64.StdEncoding.EncodeToString(format.Seal(format.KindSegment, version, object))
 }
 
-// parseDirectory decodes a directory whose pages end at or before dataEnd, and checks it against layout.
-func parseDirectory(text string, schema *seguepb.Schema, layout column.Batch, dataEnd int) (*directory, error) {
+// parseDirectory decodes a directory whose pages end at or before dataEnd, and returns it with the prefix of schema
+// that its columns have.
+func parseDirectory(text string, schema *seguepb.Schema, dataEnd int) (*directory, *seguepb.Schema, error) {
 	object, err := base64.StdEncoding.DecodeString(text)
 	if err != nil {
-		return nil, newCorruptError("%s: %v", directoryKey, err)
+		return nil, nil, newCorruptError("%s: %v", directoryKey, err)
 	}
 	payload, err := format.Open(format.KindSegment, version, object)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	numbers := columnar.VarintReader{Data: payload}
 	// A row has at least the 8 bytes of its position.
-	result := &directory{rowCount: numbers.ReadInt(dataEnd / 8), columns: make([]columnEntry, len(layout))}
-	if columnCount := numbers.ReadInt(math.MaxInt32); columnCount != len(layout) {
-		return nil, newCorruptError("column count is %d, expected %d", columnCount, len(layout))
+	result := &directory{rowCount: numbers.ReadInt(dataEnd / 8)}
+	if schema, err = segment.FindStoredSchema(schema, numbers.ReadInt(math.MaxInt32)); err != nil {
+		return nil, nil, err
 	}
+	layout := segment.NewBatch(schema)
+	result.columns = make([]columnEntry, len(layout))
 	for index := range result.columns {
 		entry := &result.columns[index]
 		entry.fieldID, entry.width = uint32(numbers.ReadInt(math.MaxUint32)), numbers.ReadInt(math.MaxInt32)
@@ -89,16 +93,16 @@ func parseDirectory(text string, schema *seguepb.Schema, layout column.Batch, da
 			entry.pages[page] = extent{offset, numbers.ReadInt(dataEnd - offset)}
 		}
 		if numbers.Err != nil {
-			return nil, newCorruptError("%s: column %d: %v", directoryKey, index, numbers.Err)
+			return nil, nil, newCorruptError("%s: column %d: %v", directoryKey, index, numbers.Err)
 		}
 		if err := entry.validate(schema, &layout[index], result.rowCount); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if len(numbers.Data) > 0 {
-		return nil, newCorruptError("%s has %d trailing bytes", directoryKey, len(numbers.Data))
+		return nil, nil, newCorruptError("%s has %d trailing bytes", directoryKey, len(numbers.Data))
 	}
-	return result, nil
+	return result, schema, nil
 }
 
 func (e *columnEntry) validate(schema *seguepb.Schema, layout *column.Column, rowCount int) error {

@@ -41,9 +41,11 @@ func openReader(schema *seguepb.Schema, object segment.Object) (*reader, error) 
 	if !found {
 		return nil, newCorruptError("footer has no key %s", directoryKey)
 	}
-	result := &reader{schema: schema, layout: segment.NewBatch(schema), object: object}
-	result.directory, err = parseDirectory(string(directoryText), schema, result.layout, footerOffset)
-	return result, err
+	parsed, storedSchema, err := parseDirectory(string(directoryText), schema, footerOffset)
+	if err != nil {
+		return nil, err
+	}
+	return &reader{schema: storedSchema, layout: segment.NewBatch(storedSchema), object: object, directory: parsed}, nil
 }
 
 // classifyOtherFormat returns the error for an object that is not Parquet: ErrUnsupportedVersion if

@@ -28,7 +28,7 @@ const (
 type queueKey struct {
 	collectionID uint64
 	log          uint32
-	fieldCount   int
+	schemaEpoch  uint64
 	primaryKey   string
 }
 
@@ -134,8 +134,8 @@ func (o *writeOperation) findQueueKey() (queueKey, bool) {
 	}
 	return queueKey{
 		collectionID: o.template.CollectionID, log: o.parts[0].request.Log,
-		fieldCount: len(request.Collection.GetCollection().GetSchema().GetFields()),
-		primaryKey: string(request.Rows.Keys().Bytes(0)),
+		schemaEpoch: o.template.SchemaEpoch,
+		primaryKey:  string(request.Rows.Keys().Bytes(0)),
 	}, true
 }
 

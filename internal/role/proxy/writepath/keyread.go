@@ -33,6 +33,8 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 	if err := o.checkEarlierWrites(ctx); err != nil {
 		return err
 	}
+	// The waiting writes of a key have the original schema.
+	original := o.request.Collection
 	key, canCombine := o.findQueueKey()
 	role := runsAlone
 	if canCombine {
@@ -59,15 +61,32 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 		}
 		keys := o.request.Rows.Keys().Select(rows)
 		if err = o.readKeys(ctx, &keys); err == nil {
-			if role == isHead {
+			if role == isHead && o.request.Collection == original {
 				o.appendChain(ctx, key)
 			}
 			err = o.appendParts(ctx, parts)
 		}
-		if !errors.Is(err, wal.ErrConflict) || !o.canRenewToken(tokenCount) {
+		if !o.canRenewToken(tokenCount) || !errors.Is(err, wal.ErrConflict) && !o.adoptCurrentSettings(ctx, err) {
 			return err
 		}
 	}
+}
+
+// adoptCurrentSettings reports whether a partly logged write can repeat a read that has failed with readError. Any other
+// write is repeated as a whole by its caller.
+func (o *writeOperation) adoptCurrentSettings(ctx context.Context, readError error) bool {
+	if !errors.Is(readError, milvusapi.ErrStaleName) || o.request.ReloadCollection == nil || !o.mayBeWritten() {
+		return false
+	}
+	collection := o.request.ReloadCollection(ctx)
+	if collection == nil {
+		return false
+	}
+	o.request.Collection = collection
+	for _, part := range o.parts {
+		part.request.SchemaEpoch = collection.GetCollection().GetSchema().GetEpoch()
+	}
+	return true
 }
 
 func (o *writeOperation) listUnloggedParts() []*logPart {

@@ -1,0 +1,70 @@
+package schema
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// Reads omit the expired rows by the clock of their proxy. Only a stored cutoff removes rows for good, and no jump of a
+// clock moves it far (journal/control/schema-changes.md).
+
+const (
+	// MaxTTLSeconds is 100 years.
+	MaxTTLSeconds = 3_155_760_000
+	// The expiry clock is stored once per tenth of the TTL, within these bounds.
+	minExpiryInterval, maxExpiryInterval = 2 * time.Second, 10 * time.Minute
+)
+
+// GetExpiryInterval returns the time between two calls of AdvanceExpiry for a collection with a TTL.
+func GetExpiryInterval(schema *seguepb.Schema) time.Duration {
+	return min(max(time.Duration(schema.GetTtlSeconds())*time.Second/10, minExpiryInterval), maxExpiryInterval)
+}
+
+// AdvanceExpiry moves the expiry clock of a collection with a TTL towards the Unix time nowMs. elapsed is monotonic
+// time that no earlier call has counted. The cutoff stays one interval behind, for the proxies whose clocks are slow.
+func AdvanceExpiry(record *seguepb.CollectionRecord, nowMs int64, elapsed time.Duration) {
+	removal := ensureRowRemoval(record)
+	// The excess lets the clock catch up after an outage.
+	removal.ClockUnixMs = min(nowMs, removal.GetClockUnixMs()+elapsed.Milliseconds()*11/10)
+	raiseCutoff(record, removal.GetClockUnixMs()-GetExpiryInterval(record.GetSchema()).Milliseconds())
+}
+
+// raiseCutoff removes the rows that have expired at the Unix time timeMs.
+func raiseCutoff(record *seguepb.CollectionRecord, timeMs int64) {
+	removal := ensureRowRemoval(record)
+	if cutoff := timeMs - 1000*record.GetSchema().GetTtlSeconds(); cutoff > removal.GetCutoffUnixMs() {
+		removal.CutoffUnixMs = cutoff
+		removal.Revision++
+	}
+}
+
+// SetTTL changes the TTL at the Unix time nowMs. The rows that have expired by then stay removed, unless the expiry
+// clock is more than two intervals behind.
+func SetTTL(record *seguepb.CollectionRecord, ttlSeconds, nowMs int64) error {
+	schema := record.GetSchema()
+	switch {
+	case ttlSeconds < 0 || ttlSeconds > MaxTTLSeconds:
+		return fmt.Errorf("the TTL is %d seconds, outside [0, %d]", ttlSeconds, int64(MaxTTLSeconds))
+	case ttlSeconds == schema.GetTtlSeconds():
+		return nil
+	case schema.GetTtlSeconds() == 0:
+		ensureHiddenField(schema, WriteTimeField, nowMs, nowMs)
+		ensureRowRemoval(record).ClockUnixMs = nowMs
+	default:
+		raiseCutoff(
+			record,
+			min(nowMs, record.GetRowRemoval().GetClockUnixMs()+2*GetExpiryInterval(schema).Milliseconds()),
+		)
+	}
+	schema.TtlSeconds = ttlSeconds
+	schema.Epoch++
+	return nil
+}
+
+// DisableTTL makes the record of a snapshot keep the rows that were live at its creation, so that a restore of an old
+// snapshot is not empty.
+func DisableTTL(record *seguepb.CollectionRecord, snapshotUnixMs int64) {
+	_ = SetTTL(record, 0, snapshotUnixMs) // 0 is a valid TTL.
+}

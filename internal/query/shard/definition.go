@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/text"
+)
+
+// A definition is a collection record of which only the schema and the row removal are used. A newer one reads no file
+// other than the hidden columns, and does not wait for a load, because Apply needs it for the next record.
+
+func isNewerDefinition(definition, other *seguepb.CollectionRecord) bool {
+	return definition.GetSchema().GetEpoch() > other.GetSchema().GetEpoch() ||
+		definition.GetRowRemoval().GetRevision() > other.GetRowRemoval().GetRevision()
+}
+
+// ApplyDefinition adds the fields that collection has gained, and deletes the rows that it removes. It ignores a record
+// that is not newer, and may run during LoadManifest.
+func (r *Replica) ApplyDefinition(collection *seguepb.CollectionRecord) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isNewerDefinition(collection, r.latestDefinition) {
+		return nil
+	}
+	if r.state != nil {
+		if err := r.runGuarded(func() error { return r.state.applyDefinition(collection) }); err != nil {
+			return err
+		}
+		r.publishLocked()
+	}
+	r.latestDefinition = collection
+	return nil
+}
+
+// GetSchemaEpoch returns that of the current view, or 0 if there is none.
+func (r *Replica) GetSchemaEpoch() uint64 {
+	if view := r.view.Load(); view != nil {
+		return view.GetSchema().GetEpoch()
+	}
+	return 0
+}
+
+// applyDefinition requires Replica.mutex.
+func (s *state) applyDefinition(definition *seguepb.CollectionRecord) (err error) {
+	if !isNewerDefinition(definition, s.definition) {
+		return nil
+	}
+	segments, rules := slices.Clone(s.segments), schema.ListRemovalRules(definition, s.definition)
+	for index := range segments {
+		segment := &segments[index]
+		if segment.extended, err = segment.getRowSet().extendColumns(definition.GetSchema()); err != nil {
+			return err
+		}
+	}
+	if err := s.tail.applyDefinition(definition); err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		segment.getRowSet().deleteRemovedRows(segment.deletes, rules, 0)
+	}
+	s.segments, s.definition = segments, definition
+	return nil
+}
+
+// applyDefinition leaves the deletes to the next snapshot.
+func (t *tail) applyDefinition(definition *seguepb.CollectionRecord) error {
+	extended, err := t.extendColumns(definition.GetSchema())
+	if err != nil {
+		return err
+	}
+	if isNewerDefinition(definition, t.definition) {
+		t.RowSet, t.definition, t.snapshot = *extended, definition, nil
+		t.removalRules, t.checkedRowCount = schema.ListRemovalRules(definition, nil), 0
+	}
+	return nil
+}
+
+// extendColumns returns the rows with each field of collectionSchema. The result shares the scalar indexes of s.
+func (s *RowSet) extendColumns(collectionSchema *seguepb.Schema) (_ *RowSet, err error) {
+	addedCount := len(collectionSchema.GetFields()) - len(s.Table.Columns)
+	if addedCount <= 0 {
+		return s, nil
+	}
+	extended := *s
+	extended.Vectors = slices.Concat(s.Vectors, make([]ivf.Source, addedCount))
+	extended.Terms = slices.Concat(s.Terms, make([]*text.Index, addedCount))
+	extended.Table.Columns, err = schema.AppendPadding(
+		collectionSchema,
+		slices.Clip(s.Table.Columns),
+		s.GetKeys().Len(),
+	)
+	return &extended, err
+}
+
+// padMutations adds the fields that the schema has gained since mutations were decoded. Zero entries stay.
+func padMutations(collectionSchema *seguepb.Schema, mutations []record.Mutation) (err error) {
+	for index, mutation := range mutations {
+		if mutation.Operation == record.Delete || mutation.Rows == nil {
+			continue
+		}
+		if mutations[index].Rows, err = schema.AppendPadding(
+			collectionSchema,
+			mutation.Rows,
+			mutation.Rows.Len(),
+		); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetOrigin identifies the rows of a segment in all views. It lacks the columns that were added after the segment's load.
+func (s *RowSet) GetOrigin() *RowSet {
+	if s.segment == nil {
+		return s
+	}
+	return &s.segment.RowSet
+}
+
+// deleteRemovedRows marks the rows from firstRow on that one of rules removes.
+func (s *RowSet) deleteRemovedRows(deletes *deleteSet, rules []schema.RemovalRule, firstRow int) {
+	for _, rule := range rules {
+		columnIndex := slices.IndexFunc(s.Table.Columns, func(values column.Column) bool {
+			return values.FieldID == rule.FieldID
+		})
+		for row, value := range column.Cast[int64](s.Table.Columns[columnIndex].Data)[firstRow:] {
+			if rule.IsRemoved(value) {
+				deletes.markDeleted(uint32(firstRow + row))
+			}
+		}
+		s.VerifyColumn(columnIndex, nil)
+	}
+}
+
+// ExtendSchema returns v with the fields of later, another view of its replica. The result shares the caller's
+// reference to v, and keeps the rows that later removes.
+func (v *View) ExtendSchema(later *View) (_ *View, err error) {
+	if len(later.GetSchema().GetFields()) <= len(v.GetSchema().GetFields()) {
+		return v, nil
+	}
+	extended := *v
+	extended.definition, extended.Parts = later.definition, slices.Clone(v.Parts)
+	for index := range extended.Parts {
+		if extended.Parts[index].RowSet, err = v.Parts[index].extendColumns(later.GetSchema()); err != nil {
+			return nil, err
+		}
+	}
+	return &extended, nil
+}

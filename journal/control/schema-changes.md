@@ -1,0 +1,1 @@
+# Added fields, partitions and TTL
