@@ -76,5 +76,7 @@ func hasOldFormat(ctx context.Context, store objstore.Store, key string, generat
 		return parquetSegmentVersion != format.GetVersion(generation, format.KindSegment), nil
 	}
 	header, err := format.ParseHeader(data)
-	return err == nil && header.Version != format.GetVersion(generation, header.Kind), err
+	// The version of a catalog record depends on its content.
+	_, differsByGeneration := format.Generations[generation][header.Kind]
+	return err == nil && differsByGeneration && header.Version != format.GetVersion(generation, header.Kind), err
 }
