@@ -63,7 +63,7 @@ func (s *Server) setPatch(ctx context.Context, request *WriteRequest) error {
 		key := string(p.rows.Keys().Bytes(row))
 		p.rowsByKey[key] = append(p.rowsByKey[key], row)
 	}
-	request.MergeRows, request.PatchRow = p.mergeRows, p.patchRow
+	request.MergeRows, request.Patch = p.mergeRows, p
 	request.ReloadCollection = s.makeReloader(&p.collection)
 	return nil
 }
@@ -83,10 +83,23 @@ func (p *patch) mergeRows(ctx context.Context, keys *column.Column) (column.Batc
 	return merged, nil
 }
 
-// patchRow implements WriteRequest.PatchRow.
-func (p *patch) patchRow(previous column.Batch) (column.Batch, error) {
+// ReadStoredRows implements Patch.
+func (p *patch) ReadStoredRows(ctx context.Context, keys *column.Column) (column.Batch, error) {
+	options := makeKeyLookup(p.collection, keys)
+	for _, values := range schema.NewBatch(getSchema(p.collection))[1:] {
+		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
+	}
+	stored, err := p.backend.Query(ctx, p.collection, options)
+	if err != nil {
+		return nil, err
+	}
+	return stored, p.reserveMergedRows(stored)
+}
+
+// PatchRows implements Patch.
+func (p *patch) PatchRows(keys *column.Column, stored column.Batch) (column.Batch, error) {
 	merged := schema.NewBatch(getSchema(p.collection))
-	if err := p.appendPatchedRows(merged, p.rows.Keys(), previous); err != nil {
+	if err := p.appendPatchedRows(merged, keys, stored); err != nil {
 		return nil, err
 	}
 	return merged, p.reserveMergedRows(merged)

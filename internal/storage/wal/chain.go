@@ -1,9 +1,9 @@
 package wal
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,8 +17,8 @@ import (
 	"github.com/segue-db/segue/internal/format/chunk"
 )
 
-// A chain is several ordinary appends of one key, in which each row is computed from the previous one. An owner admits
-// a prefix of it without another write of that key in between. See journal/log/partial-upsert.md.
+// A chain is several ordinary appends, in which each row is computed from the previous one of its key. An owner admits
+// a prefix of it without another write of its keys in between. See journal/log/partial-upsert.md.
 
 // AppendChain makes one attempt for head, which has a token, and for its successors, which need none. It returns the
 // length of the prefix of successors that is known to be logged. The caller must then call AppendIf for head and for
@@ -48,8 +48,9 @@ func (c *Client) AppendChain(ctx context.Context, head *Request, successors []*R
 	var receiver peer.Peer
 	response, err := callOwner(ctx, state, route, timeout, seguepb.LogClient.AppendChain, chain, grpc.Peer(&receiver))
 	c.storeStatus(route, response.GetStatus())
-	// An owner of d58eb88 or cb30d00 lacks the method.
-	isSent := err == nil || receiver.Addr != nil && status.Code(err) != codes.Unimplemented
+	// An owner of d58eb88 or cb30d00 lacks the method, and one of 5ea03d12 refuses a chain of several keys.
+	isSent := err == nil ||
+		receiver.Addr != nil && status.Code(err) != codes.Unimplemented && status.Code(err) != codes.InvalidArgument
 	for index, request := range requests {
 		result := attemptResult{isSent: isSent}
 		if results := response.GetResults(); index < len(results) && results[index].GetResponse() != nil {
@@ -88,16 +89,17 @@ func (s *Server) AppendChain(
 		response.Results[0].Response.Outcome = seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER
 		return response, nil
 	}
+	// The head is admitted, or reserves its keys, as if it wrote those of the whole chain.
+	head.KeyHashes = listChainKeys(requests)
 	pending, headResponse := term.admitAttempt(ctx, head, getRecordsSize(head.Append.Records))
 	response.Results[0].Response = headResponse
 	var admitted []*pendingAppend
-	for pending != nil {
+	if pending != nil {
 		admitted = append(admitted, pending)
 		// Another attempt of the same request has other rows than those from which the successors are computed.
-		if len(admitted) == len(requests) || pending.attempt != requests[len(admitted)-1] {
-			break
+		if pending.attempt == head {
+			admitted = append(admitted, term.admitSuccessors(ctx, requests[1:], pending.Number)...)
 		}
-		pending = term.admitSuccessor(ctx, requests[len(admitted)], pending.Number)
 	}
 	for index, pending := range admitted {
 		select {
@@ -120,39 +122,60 @@ func validateChain(requests []*seguepb.AppendIfRequest) error {
 		if _, err := validateRequest(request); err != nil {
 			return err
 		}
-		if head := requests[0]; len(request.KeyHashes) != keyHashBytes ||
-			!bytes.Equal(request.KeyHashes, head.KeyHashes) ||
-			request.CollectionId != head.CollectionId || request.Append.Log != head.Append.Log {
-			return errors.New("the requests of a chain must each have one row, with the same key, collection and log")
+		if head := requests[0]; len(request.KeyHashes) == 0 || request.CollectionId != head.CollectionId ||
+			request.Append.Log != head.Append.Log {
+			return errors.New("the requests of a chain must each have rows, of the same collection and log")
 		}
 	}
 	return nil
 }
 
-// admitSuccessor returns nil if request is refused, or if its key has been written since admission previousNumber. It
-// passes the key's reservations, because the chain's head has waited for them.
-func (t *term) admitSuccessor(
-	ctx context.Context, request *seguepb.AppendIfRequest, previousNumber uint64,
-) *pendingAppend {
-	if !t.canAdmitAtOnce(request) {
+// listChainKeys returns the distinct key hashes of requests.
+func listChainKeys(requests []*seguepb.AppendIfRequest) (keyHashes []byte) {
+	isListed := map[keyHash]bool{}
+	for _, request := range requests {
+		for hash := range slices.Chunk(request.KeyHashes, keyHashBytes) {
+			if !isListed[keyHash(hash)] {
+				isListed[keyHash(hash)], keyHashes = true, append(keyHashes, hash...)
+			}
+		}
+	}
+	return keyHashes
+}
+
+// admitSuccessors admits a prefix of requests, up to one that is refused or whose key has been written since admission
+// headNumber. It passes the keys' reservations, because the chain's head has waited for them.
+func (t *term) admitSuccessors(
+	ctx context.Context, requests []*seguepb.AppendIfRequest, headNumber uint64,
+) (admitted []*pendingAppend) {
+	isRefused := func(request *seguepb.AppendIfRequest) bool { return !t.canAdmitAtOnce(request) }
+	if index := slices.IndexFunc(requests, isRefused); index >= 0 {
+		requests = requests[:index]
+	}
+	if len(requests) == 0 {
 		return nil
 	}
 	t.keys.mutex.Lock()
 	defer t.keys.mutex.Unlock()
-	table := t.keys.getTableLocked(request.CollectionId, t.config.Clock())
-	// A revocation since the chain's token can have waited for the head's reservation, but waits for no successor.
-	if table.reservations.lastRevocation > request.Token.AdmittedCount {
-		return nil
+	table := t.keys.getTableLocked(requests[0].CollectionId, t.config.Clock())
+	for index, request := range requests {
+		// A revocation since the chain's token can have waited for the head's reservation, but waits for no successor.
+		isRevoked := table.reservations.lastRevocation > request.Token.AdmittedCount
+		request.Token = &seguepb.AppendToken{Term: t.nonce, AdmittedCount: headNumber}
+		if isRevoked || table.hasConflict(request, false) {
+			requests = requests[:index]
+			break
+		}
 	}
-	request.Token = &seguepb.AppendToken{Term: t.nonce, AdmittedCount: previousNumber}
-	if table.hasConflict(request, false) {
-		return nil
+	// The mutex keeps other writes from coming between the successors.
+	for _, request := range requests {
+		candidate := newPendingAppend(request, getRecordsSize(request.Append.Records))
+		table.fillOrder(&candidate.AppendOrder, request, t.getFirstQueuedNumber())
+		if enqueued, _ := t.enqueueRequest(request, candidate, nil); enqueued != candidate {
+			break
+		}
+		table.addKeys(request, candidate.Number, t.config.Clock())
+		admitted = append(admitted, candidate)
 	}
-	candidate := newPendingAppend(request, getRecordsSize(request.Append.Records))
-	table.fillOrder(&candidate.AppendOrder, request, t.getFirstQueuedNumber())
-	if admitted, _ := t.enqueueRequest(request, candidate, nil); admitted != candidate {
-		return nil
-	}
-	table.addKeys(request, candidate.Number, t.config.Clock())
-	return candidate
+	return admitted
 }

@@ -85,7 +85,7 @@ func TestSuccessorIsRefusedAfterAnotherWriteOfItsKeyOrARevocation(t *testing.T) 
 			message := successors[0].encodeMessage()
 			successors[0].prepareAttempt(message, ownerStatus)
 			message.Token, message.CanOmitRows = head.token, false
-			admitted := term.admitSuccessor(c.ctx, message, ownerStatus.Token.AdmittedCount)
+			admitted := term.admitSuccessors(c.ctx, []*seguepb.AppendIfRequest{message}, ownerStatus.Token.AdmittedCount)
 			assert.Equal(c, name == "nothing", admitted != nil, name)
 		})
 	}
@@ -97,8 +97,10 @@ func TestMalformedChainIsRefused(t *testing.T) {
 		encodeWrite := func(keys ...string) *seguepb.AppendIfRequest {
 			return c.acquireToken(makeBlindWrite("1", keys...)).encodeMessage()
 		}
+		otherCollection := encodeWrite("y")
+		otherCollection.CollectionId++
 		for _, requests := range [][]*seguepb.AppendIfRequest{
-			nil, {{}}, {encodeWrite("x"), encodeWrite("y")}, {encodeWrite("x", "y")}, {encodeWrite("x"), nil},
+			nil, {{}}, {encodeWrite("x"), otherCollection}, {encodeWrite("x"), nil},
 		} {
 			_, err := owner.AppendChain(c.ctx, &seguepb.AppendBatchRequest{Requests: requests})
 			assert.Equal(c, codes.InvalidArgument, status.Code(err))

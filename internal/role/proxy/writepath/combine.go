@@ -6,155 +6,147 @@ import (
 	"sync"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
-// Partial upserts of one row queue by key. The head of a queue reads the row, applies the patches of the waiting writes
-// after its own, and sends them all as one chain. See journal/log/partial-upsert.md.
+// Partial upserts that share a key queue. The head of a queue reads the rows of the waiting writes too, applies their
+// patches after its own, and sends each log one chain. See journal/log/partial-upsert.md.
 
 const (
 	maxSuccessorCount = 64
-	// maxChainBytes is the size at which a chain takes no further row.
-	maxChainBytes = 1 << 20
+	// maxChainRowCount bounds the rows of a write that queues, and those of the successors of one attempt.
+	maxChainRowCount = 8192
+	// maxChainBytes is the size at which an attempt takes no further successor.
+	maxChainBytes = 8 << 20
 	// successorConfirmTimeout bounds the delay that the PING of one client adds to a chain.
 	successorConfirmTimeout = 50 * time.Millisecond
-	// keyQueueTimeout is the wait after which a write runs alone, since the head's client may not answer its PING.
-	keyQueueTimeout = 2 * time.Second
 )
 
-// queueKey identifies the writes that can share a chain.
-type queueKey struct {
-	collectionID uint64
-	log          uint32
-	schemaEpoch  uint64
-	primaryKey   string
-}
-
-type queueRole int
-
-const (
-	runsAlone queueRole = iota
-	isHead
-	// isLoggedSuccessor means that a chain has logged the write.
-	isLoggedSuccessor
-)
-
-// queuedWrite is a write that waits behind a head. While it is taken, that head owns operation.
-type queuedWrite struct {
-	ctx       context.Context
-	operation *writeOperation
-	// role has capacity 1.
-	role chan queueRole
-	// keyQueues.mutex guards these. isLeaving is set if the write must not return to its queue.
-	isTaken, isLeaving bool
-}
-
-// keyQueues has the waiting writes of each key that has a head.
-type keyQueues struct {
-	timeout time.Duration
-	mutex   sync.Mutex
-	byKey   map[queueKey][]*queuedWrite
-}
-
-// waitForRole returns at once if the key has no head. A head must call removeHead.
-func (q *keyQueues) waitForRole(ctx context.Context, key queueKey, operation *writeOperation) queueRole {
-	q.mutex.Lock()
-	waiting, hasHead := q.byKey[key]
-	if !hasHead {
-		q.byKey[key] = nil
-		q.mutex.Unlock()
-		return isHead
+// joinQueue waits until the write is a head, must run alone, or has no part left that is not logged. It returns nil
+// unless the write is a head.
+func (o *writeOperation) joinQueue(ctx context.Context) (head *queuedWrite, err error) {
+	request, collectionSchema := o.request, o.request.Collection.GetCollection().GetSchema()
+	// A write with a TokenTime cannot renew its token.
+	canWait := request.Patch != nil && request.CheckKeys == nil && o.template.TokenTime.IsZero()
+	if !canWait || request.Rows.Len() > getMaxChainRowCount(collectionSchema) {
+		return nil, nil
 	}
-	write := &queuedWrite{ctx: ctx, operation: operation, role: make(chan queueRole, 1)}
-	q.byKey[key] = append(waiting, write)
-	q.mutex.Unlock()
-	select {
-	case role := <-write.role:
-		return role
-	case <-ctx.Done():
-	case <-time.After(q.timeout):
-	}
-	q.mutex.Lock()
-	write.isLeaving = true
-	if !write.isTaken && slices.Contains(q.byKey[key], write) {
-		q.removeWriteLocked(key, write, runsAlone)
-	}
-	q.mutex.Unlock()
-	return <-write.role
-}
-
-func (q *keyQueues) removeWriteLocked(key queueKey, write *queuedWrite, role queueRole) {
-	q.byKey[key] = slices.DeleteFunc(q.byKey[key], func(other *queuedWrite) bool { return other == write })
-	write.role <- role
-}
-
-// removeHead makes the oldest waiting write the head.
-func (q *keyQueues) removeHead(key queueKey) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if waiting := q.byKey[key]; len(waiting) > 0 {
-		q.removeWriteLocked(key, waiting[0], isHead)
-	} else {
-		delete(q.byKey, key)
-	}
-}
-
-// takeWrites returns the oldest waiting writes. The head must pass them to returnWrites.
-func (q *keyQueues) takeWrites(key queueKey) []*queuedWrite {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	taken := slices.Clone(q.byKey[key][:min(len(q.byKey[key]), maxSuccessorCount)])
-	for _, write := range taken {
-		write.isTaken = true
-	}
-	return taken
-}
-
-// returnWrites ends the wait of logged, which is a subset of taken. The other writes keep their positions.
-func (q *keyQueues) returnWrites(key queueKey, taken, logged []*queuedWrite) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, write := range taken {
-		if write.isTaken = false; slices.Contains(logged, write) {
-			q.removeWriteLocked(key, write, isLoggedSuccessor)
-		} else if write.isLeaving {
-			q.removeWriteLocked(key, write, runsAlone)
+	for len(o.listUnloggedParts()) > 0 {
+		write, keys := &queuedWrite{ctx: ctx, operation: o, role: make(chan queueRole, 1)}, o.selectUnloggedKeys()
+		for row := range keys.Len() {
+			write.keys = append(write.keys,
+				queueKey{o.template.CollectionID, o.template.SchemaEpoch, string(keys.Bytes(row))})
+		}
+		switch o.keyQueues.waitForRole(write) {
+		case isHead:
+			return write, nil
+		case runsAlone:
+			return nil, nil
+		case isLoggedSuccessor:
+			if err := o.appendParts(ctx, write.loggedParts); err != nil {
+				return nil, err
+			}
 		}
 	}
+	return nil, nil
 }
 
-// findQueueKey returns false unless the write is a partial upsert of one row that can wait and renew its token.
-func (o *writeOperation) findQueueKey() (queueKey, bool) {
-	request := o.request
-	if request.PatchRow == nil || request.CheckKeys != nil || request.Rows.Len() != 1 ||
-		!o.template.TokenTime.IsZero() {
-		return queueKey{}, false
-	}
-	return queueKey{
-		collectionID: o.template.CollectionID, log: o.parts[0].request.Log,
-		schemaEpoch: o.template.SchemaEpoch,
-		primaryKey:  string(request.Rows.Keys().Bytes(0)),
-	}, true
+func getMaxChainRowCount(collectionSchema *seguepb.Schema) int {
+	return min(maxChainRowCount, max(maxChainBytes/max(schema.CountFixedRowBytes(collectionSchema), 1), 1))
 }
 
-// appendChain makes the next attempt of a head, together with the writes that wait behind it. appendParts must follow.
-func (o *writeOperation) appendChain(ctx context.Context, key queueKey) {
-	taken := o.keyQueues.takeWrites(key)
-	if len(taken) == 0 {
+// appendChains makes the next attempt of a head's parts, together with the writes that wait behind it. appendParts must
+// follow. The tokens of parts precede the call, and so every read of it.
+func (o *writeOperation) appendChains(ctx context.Context, head *queuedWrite, parts []*logPart) {
+	taken := o.keyQueues.takeWrites(head)
+	defer o.keyQueues.returnWrites(taken)
+	candidates := o.selectSuccessors(taken, parts)
+	if len(candidates) == 0 {
+		o.freezeChainKeys(nil)
 		return
 	}
-	var logged []*queuedWrite
-	defer func() { o.keyQueues.returnWrites(key, taken, logged) }()
-	successors := patchRowInSequence(ctx, o.mergedRows, listConfirmedWrites(taken))
-	requests := make([]*wal.Request, len(successors))
-	for index, successor := range successors {
-		requests[index] = successor.operation.parts[0].prepareRequest()
+	rows := newLatestRows(o.mergedRows)
+	var reads sync.WaitGroup
+	var readError error
+	if keys := rows.listAbsentKeys(candidates); keys.Len() > 0 {
+		reads.Go(func() {
+			var stored column.Batch
+			if stored, readError = o.request.Patch.ReadStoredRows(ctx, &keys); readError == nil {
+				rows.addRows(stored)
+			}
+		})
 	}
-	if len(successors) > 0 {
-		logged = successors[:o.logs.AppendChain(ctx, o.parts[0].prepareRequest(), requests)]
+	candidates = listConfirmedWrites(candidates)
+	if reads.Wait(); readError != nil {
+		// Each write reports such an error when it runs as a head.
+		candidates = nil
 	}
+	successors := patchRowsInSequence(ctx, rows, candidates)
+	o.freezeChainKeys(successors)
+	var mutex sync.Mutex
+	runForEachPart(parts, true, func(part *logPart) {
+		var writes []*queuedWrite
+		var requests []*wal.Request
+		for _, write := range successors {
+			if other := write.operation.findPart(part.request.Log); other != nil && !other.isLogged {
+				writes, requests = append(writes, write), append(requests, other.prepareRequest())
+			}
+		}
+		if len(writes) == 0 {
+			return
+		}
+		loggedCount := o.logs.AppendChain(ctx, part.prepareRequest(), requests)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, write := range writes[:loggedCount] {
+			write.loggedParts = append(write.loggedParts, write.operation.findPart(part.request.Log))
+		}
+	})
+}
+
+// freezeChainKeys records the keys of the first attempt. After a conflict the owner reserves only those, so other keys
+// could make every further attempt fail.
+func (o *writeOperation) freezeChainKeys(successors []*queuedWrite) {
+	if o.hasChainKeys {
+		return
+	}
+	o.hasChainKeys = true
+	for _, write := range successors {
+		o.successorKeys = append(o.successorKeys, write.operation.selectUnloggedKeys())
+	}
+}
+
+// selectSuccessors returns the oldest of writes that need only the logs of parts, within the limits of a chain.
+func (o *writeOperation) selectSuccessors(writes []*queuedWrite, parts []*logPart) (selected []*queuedWrite) {
+	if len(writes) == 0 {
+		return nil
+	}
+	lacksToken := func(other *logPart) bool {
+		return !slices.ContainsFunc(parts, func(part *logPart) bool { return part.request.Log == other.request.Log })
+	}
+	reservedKeys := map[string]bool{}
+	for _, keys := range append(slices.Clip(o.successorKeys), *o.mergedRows.Keys()) {
+		for row := 0; o.hasChainKeys && row < keys.Len(); row++ {
+			reservedKeys[string(keys.Bytes(row))] = true
+		}
+	}
+	remainingRowCount := getMaxChainRowCount(o.request.Collection.GetCollection().GetSchema())
+	for _, write := range writes {
+		keys := write.operation.selectUnloggedKeys()
+		isEligible := keys.Len() <= remainingRowCount && len(selected) < maxSuccessorCount &&
+			!slices.ContainsFunc(write.operation.listUnloggedParts(), lacksToken)
+		for row := 0; isEligible && o.hasChainKeys && row < keys.Len(); row++ {
+			isEligible = reservedKeys[string(keys.Bytes(row))]
+		}
+		if isEligible {
+			selected, remainingRowCount = append(selected, write), remainingRowCount-keys.Len()
+		}
+	}
+	return selected
 }
 
 // listConfirmedWrites returns the writes whose clients still wait. It follows the chain's token, as in acquireTokens.
@@ -174,23 +166,80 @@ func listConfirmedWrites(writes []*queuedWrite) []*queuedWrite {
 	return slices.DeleteFunc(confirmed, func(write *queuedWrite) bool { return write == nil })
 }
 
-// patchRowInSequence encodes the row of each write from that of the previous one. It omits a write that fails, which
-// reports its error when it runs as a head.
-func patchRowInSequence(ctx context.Context, row column.Batch, writes []*queuedWrite) (successors []*queuedWrite) {
+// patchRowsInSequence encodes the rows of each write from those of the previous ones. It omits a write that fails,
+// which reports its error when it runs as a head.
+func patchRowsInSequence(ctx context.Context, rows *latestRows, writes []*queuedWrite) (successors []*queuedWrite) {
 	byteCount := 0
 	for _, write := range writes {
-		operation := write.operation
-		patched, err := operation.request.PatchRow(row)
-		if err == nil {
-			_, err = operation.encodeParts(ctx, record.Mutation{Operation: operation.request.Operation, Rows: patched})
-		}
+		operation, keys := write.operation, write.operation.selectUnloggedKeys()
+		patched, err := operation.request.Patch.PatchRows(&keys, rows.selectRows(&keys))
 		if err != nil {
 			continue
 		}
-		row, successors = patched, append(successors, write)
-		if byteCount += operation.parts[0].rows.byteCount; byteCount >= maxChainBytes {
+		parts, err := operation.encodeParts(ctx, record.Mutation{Operation: operation.request.Operation, Rows: patched})
+		if err != nil {
+			continue
+		}
+		rows.addRows(patched)
+		successors = append(successors, write)
+		for _, part := range parts {
+			byteCount += part.rows.byteCount
+		}
+		if byteCount >= maxChainBytes {
 			break
 		}
 	}
 	return successors
+}
+
+// latestRows has the whole row of each key, after the patches of a chain so far.
+type latestRows struct {
+	// layout is the first batch. All have its columns.
+	layout column.Batch
+	byKey  map[string]batchRow
+}
+
+type batchRow struct {
+	batch column.Batch
+	row   int
+}
+
+func newLatestRows(first column.Batch) *latestRows {
+	rows := &latestRows{first, map[string]batchRow{}}
+	rows.addRows(first)
+	return rows
+}
+
+func (l *latestRows) addRows(batch column.Batch) {
+	for row := range batch.Len() {
+		l.byKey[string(batch.Keys().Bytes(row))] = batchRow{batch, row}
+	}
+}
+
+// listAbsentKeys returns the distinct keys of writes that have no row in l.
+func (l *latestRows) listAbsentKeys(writes []*queuedWrite) column.Column {
+	absent, isListed := l.layout.Keys().Select(nil), map[string]bool{}
+	for _, write := range writes {
+		keys := write.operation.selectUnloggedKeys()
+		for row := range keys.Len() {
+			if key := keys.Bytes(row); l.byKey[string(key)].batch == nil && !isListed[string(key)] {
+				isListed[string(key)] = true
+				absent.Append(key)
+			}
+		}
+	}
+	return absent
+}
+
+// selectRows omits the keys without a row.
+func (l *latestRows) selectRows(keys *column.Column) column.Batch {
+	selected := l.layout.Select(nil)
+	for row := range keys.Len() {
+		if source, exists := l.byKey[string(keys.Bytes(row))]; exists {
+			for index := range selected {
+				selected[index].AppendRow(&source.batch[index], source.row)
+			}
+		}
+	}
+	return selected
 }

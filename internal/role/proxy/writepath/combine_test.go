@@ -2,6 +2,8 @@ package writepath
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,28 +22,53 @@ import (
 
 const hotKey = 7
 
-// makeAddition returns a partial upsert that adds amount to the value of hotKey, so that a lost or repeated patch
-// changes the sum. afterRead follows each read.
-func (f *logFixture) makeAddition(amount float32, afterRead func()) *milvusapi.WriteRequest {
+// addition adds amount to the value of each key, so that a lost or repeated patch changes the sum.
+type addition struct {
+	fixture *logFixture
+	amount  float32
+	err     error
+}
+
+func (a addition) ReadStoredRows(_ context.Context, keys *column.Column) (column.Batch, error) {
+	stored := writetest.MakeRows(0)
+	for row := range keys.Len() {
+		stored[0].AppendRow(keys, row)
+		stored[1].Append(column.Cast[byte]([]float32{a.fixture.ReadValue(keys.Int64(row))}))
+	}
+	return stored, nil
+}
+
+func (a addition) PatchRows(keys *column.Column, stored column.Batch) (column.Batch, error) {
+	assert.Equal(a.fixture, keys.Data, stored.Keys().Data)
+	patched := column.Batch{stored[0], stored[1].Select(nil)}
+	for _, value := range column.Cast[float32](stored[1].Data) {
+		patched[1].Append(column.Cast[byte]([]float32{value + a.amount}))
+	}
+	return patched, a.err
+}
+
+// makeRequest returns a partial upsert of keys. afterRead follows each read of its own.
+func (a addition) makeRequest(afterRead func(), keys ...int64) *milvusapi.WriteRequest {
 	return &milvusapi.WriteRequest{
-		Collection: f.Collection,
-		Mutation:   record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(0, hotKey)[:1]},
-		MergeRows: func(context.Context, *column.Column) (column.Batch, error) {
-			value := f.ReadValue(hotKey)
+		Collection: a.fixture.Collection, Patch: a,
+		Mutation:   record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(0, keys...)[:1]},
+		MergeRows: func(ctx context.Context, keys *column.Column) (column.Batch, error) {
+			stored, _ := a.ReadStoredRows(ctx, keys)
 			afterRead()
-			return writetest.MakeRows(value+amount, hotKey), nil
-		},
-		PatchRow: func(previous column.Batch) (column.Batch, error) {
-			return writetest.MakeRows(column.Cast[float32](previous[1].Data)[0]+amount, hotKey), nil
+			return a.PatchRows(keys, stored)
 		},
 	}
+}
+
+func (f *logFixture) makeAddition(amount float32, afterRead func()) *milvusapi.WriteRequest {
+	return addition{fixture: f, amount: amount}.makeRequest(afterRead, hotKey)
 }
 
 func (q *keyQueues) countWaiting() (count int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, waiting := range q.byKey {
-		count += len(waiting)
+	for _, entry := range q.byKey {
+		count = max(count, len(entry.queue.waiting))
 	}
 	return count
 }
@@ -126,9 +153,7 @@ func TestChainOmitsAbandonedAndInvalidPatches(t *testing.T) {
 		assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	}
 	runInvalid := func() {
-		request := f.makeAddition(1000, func() {})
-		request.PatchRow = func(column.Batch) (column.Batch, error) { return nil, milvusapi.ErrInvalid }
-		request.MergeRows = func(context.Context, *column.Column) (column.Batch, error) { return request.PatchRow(nil) }
+		request := addition{f, 1000, milvusapi.ErrInvalid}.makeRequest(func() {}, hotKey)
 		_, err := w.Write(t.Context(), request)
 		assert.ErrorIs(t, err, milvusapi.ErrInvalid)
 	}
@@ -171,4 +196,96 @@ func TestConcurrentPatchesOfSeveralProxiesAreEachAppliedOnce(t *testing.T) {
 	}
 	group.Wait()
 	assert.EqualValues(t, len(writers)*callerCount*callCount, f.ReadValue(hotKey))
+}
+
+// findKeyOfLog returns a key other than hotKey and excludedKey that has the log of hotKey, or the other log.
+func (f *logFixture) findKeyOfLog(isSameLog bool, excludedKey int64) int64 {
+	shards := f.Collection.GetCollection().GetShards()
+	findLog := func(key int64) uint32 {
+		rowsByShard := splitRows(shards, writetest.MakeRows(0, key).Keys())
+		return shards[slices.IndexFunc(rowsByShard, func(rows []uint32) bool { return len(rows) > 0 })].GetLog()
+	}
+	for key := int64(hotKey + 1); ; key++ {
+		if key != excludedKey && (findLog(key) == findLog(hotKey)) == isSameLog {
+			return key
+		}
+	}
+}
+
+func TestSuccessorsWithOtherKeysShareTheChainUnlessOneOfThoseIsWritten(t *testing.T) {
+	for _, hasInterveningWrite := range []bool{false, true} {
+		f := startLogFixture(t)
+		w, other := f.addWriter(), f.addWriter()
+		w.confirmCaller = func(context.Context) error { return nil }
+		firstKey := f.findKeyOfLog(true, 0)
+		secondKey := f.findKeyOfLog(true, firstKey)
+		var readCount atomic.Int32
+		addTen := func(keys ...int64) func() {
+			return func() { f.checkWrite(w, addition{fixture: f, amount: 10}.makeRequest(func() { readCount.Add(1) }, keys...)) }
+		}
+		writeOnce, expected := func() {}, 20
+		if hasInterveningWrite {
+			// This write follows the read of the successors' rows.
+			writeOnce = sync.OnceFunc(func() { assert.NoError(t, f.upsertRows(other, 500, secondKey)) })
+			expected += 500
+		}
+		w.logs = delayedChains{w.logs, writeOnce}
+		f.runChain(w, chunk.RequestID{}, func() {}, addTen(hotKey, firstKey), addTen(firstKey, secondKey), addTen(secondKey))
+		assert.EqualValues(t, 11, f.ReadValue(hotKey))
+		assert.EqualValues(t, 20, f.ReadValue(firstKey))
+		assert.EqualValues(t, expected, f.ReadValue(secondKey))
+		assert.Zero(t, readCount.Load())
+	}
+}
+
+// delayedChains calls beforeChain before each chain.
+type delayedChains struct {
+	LogAppender
+	beforeChain func()
+}
+
+func (d delayedChains) AppendChain(ctx context.Context, head *wal.Request, successors []*wal.Request) int {
+	d.beforeChain()
+	return d.LogAppender.AppendChain(ctx, head, successors)
+}
+
+func TestWriteThatNeedsAnotherLogThanItsHeadFollowsIt(t *testing.T) {
+	f := startLogFixture(t)
+	w, otherKey := f.addWriter(), f.findKeyOfLog(false, 0)
+	addTen := func() { f.checkWrite(w, addition{fixture: f, amount: 10}.makeRequest(func() {}, hotKey, otherKey)) }
+	f.runChain(w, chunk.RequestID{}, func() {}, addTen, addTen)
+	assert.EqualValues(t, 21, f.ReadValue(hotKey))
+	assert.EqualValues(t, 20, f.ReadValue(otherKey))
+}
+
+func TestOverlappingPatchesOfSeveralRowsAreEachAppliedOnce(t *testing.T) {
+	const callerCount, callCount, keyCount = 18, 10, 24
+	f := startLogFixture(t)
+	writers := []*Writer{f.addWriter(), f.addWriter(), newTestWriter(lossyChains{f.AddClient()}, 2)}
+	var expected [keyCount]atomic.Int32
+	var group sync.WaitGroup
+	for caller := range callerCount {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(caller), 1))
+			for range callCount {
+				var keys []int64
+				for _, key := range random.Perm(keyCount)[:1+random.IntN(6)] {
+					keys = append(keys, int64(key))
+					expected[key].Add(1)
+				}
+				request := addition{fixture: f, amount: 1}.makeRequest(func() {}, keys...)
+				request.ResendID = wal.NewRequestID()
+				// The second call is a resend, through another proxy.
+				for attempt := range 1 + random.IntN(2) {
+					_, err := writers[(caller+attempt)%len(writers)].Write(f.Context(), request)
+					assert.NoError(t, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	for key := range expected {
+		assert.EqualValues(t, expected[key].Load(), f.ReadValue(int64(key)), "key %d", key)
+	}
+	assert.Empty(t, writers[0].keyQueues.byKey)
 }

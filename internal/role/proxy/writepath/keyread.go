@@ -15,13 +15,13 @@ import (
 // parts that conflict.
 func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 	shards := o.request.Collection.GetCollection().GetShards()
-	rowsByLog := map[uint32][]uint32{}
 	for index, rows := range splitRows(shards, o.request.Rows.Keys()) {
 		if log := shards[index].GetLog(); len(rows) > 0 {
 			if err := o.addPart(ctx, log); err != nil {
 				return err
 			}
-			rowsByLog[log] = append(rowsByLog[log], rows...)
+			part := o.findPart(log)
+			part.requestRows = append(part.requestRows, rows...)
 		}
 	}
 	// Rows that depend on no read are encoded first, so that the tokens are recent.
@@ -35,17 +35,12 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 	}
 	// The waiting writes of a key have the original schema.
 	original := o.request.Collection
-	key, canCombine := o.findQueueKey()
-	role := runsAlone
-	if canCombine {
-		role = o.keyQueues.waitForRole(ctx, key, o)
+	head, err := o.joinQueue(ctx)
+	if err != nil {
+		return err
 	}
-	switch role {
-	case isLoggedSuccessor:
-		return o.appendParts(ctx, o.parts)
-	case isHead:
-		defer o.keyQueues.removeHead(key)
-	case runsAlone:
+	if head != nil {
+		defer o.keyQueues.removeHead(head)
 	}
 	for tokenCount := 1; ; tokenCount++ {
 		parts := o.listUnloggedParts()
@@ -55,14 +50,10 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 		if err := o.acquireTokens(ctx, parts...); err != nil {
 			return err
 		}
-		var rows []uint32
-		for _, part := range parts {
-			rows = append(rows, rowsByLog[part.request.Log]...)
-		}
-		keys := o.request.Rows.Keys().Select(rows)
+		keys := o.selectUnloggedKeys()
 		if err = o.readKeys(ctx, &keys); err == nil {
-			if role == isHead && o.request.Collection == original {
-				o.appendChain(ctx, key)
+			if head != nil && o.request.Collection == original {
+				o.appendChains(ctx, head, parts)
 			}
 			err = o.appendParts(ctx, parts)
 		}
@@ -91,6 +82,14 @@ func (o *writeOperation) adoptCurrentSettings(ctx context.Context, readError err
 
 func (o *writeOperation) listUnloggedParts() []*logPart {
 	return slices.DeleteFunc(slices.Clone(o.parts), func(part *logPart) bool { return part.isLogged })
+}
+
+func (o *writeOperation) selectUnloggedKeys() column.Column {
+	var rows []uint32
+	for _, part := range o.listUnloggedParts() {
+		rows = append(rows, part.requestRows...)
+	}
+	return o.request.Rows.Keys().Select(rows)
 }
 
 // readKeys calls CheckKeys, and encodes the result of MergeRows as the rows of the parts that are not logged.

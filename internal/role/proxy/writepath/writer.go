@@ -78,7 +78,7 @@ func NewWriter(config Config) *Writer {
 	return &Writer{
 		logs: config.Logs, confirmCaller: unary.ConfirmCaller, config: config,
 		admission: newWriteAdmission(config.MaxWriteBytes),
-		keyQueues: keyQueues{timeout: keyQueueTimeout, byKey: map[queueKey][]*queuedWrite{}},
+		keyQueues: keyQueues{timeout: keyQueueTimeout, byKey: map[queueKey]keyEntry{}},
 	}
 }
 
