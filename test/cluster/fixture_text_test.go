@@ -10,12 +10,16 @@ import (
 )
 
 // callTextCollection sends a REST call with members to the collection that the fixtures have from generation 3 on.
-func (c *testCluster) callTextCollection(path, members string) (data gjson.Result) {
+func (c *testCluster) callTextCollection(path, members string) gjson.Result {
+	return c.callREST(path, `{"collectionName": "texts", `+members+"}")
+}
+
+func (c *testCluster) callREST(path, requestBody string) (data gjson.Result) {
 	request, err := http.NewRequestWithContext(
 		c.ctx,
 		http.MethodPost,
 		"http://"+c.readState().Endpoint+"/v2/vectordb/"+path,
-		strings.NewReader(`{"collectionName": "texts", `+members+"}"),
+		strings.NewReader(requestBody),
 	)
 	require.NoError(c.t, err)
 	request.Close = true

@@ -134,6 +134,7 @@ func TestCreateMissingFixtures(t *testing.T) {
 			}
 			if generation >= 3 {
 				c.writeTextFixture()
+				c.writeFeatureFixture()
 			}
 			for _, node := range c.readState().Nodes {
 				require.NoError(t, c.KillNode(c.ctx, node.ID))
@@ -218,6 +219,7 @@ func TestTheCurrentBinariesOpenEveryFixture(t *testing.T) {
 			checkRows("_restored")
 			if generation >= 3 {
 				c.checkTextFixture()
+				c.checkFeatureFixture()
 			}
 			if generation < localcluster.NewGeneration {
 				c.upgradeUntil(localcluster.StageRestarted)

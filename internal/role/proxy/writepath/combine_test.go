@@ -98,7 +98,7 @@ func (f *logFixture) runChain(w *Writer, headID chunk.RequestID, beforeAppend fu
 func (f *logFixture) checkWrite(w *Writer, request *milvusapi.WriteRequest) {
 	result, err := w.Write(f.Context(), request)
 	assert.NoError(f, err)
-	assert.Equal(f, 1, result.RowCount)
+	assert.Equal(f, request.Rows.Len(), result.RowCount)
 }
 
 func TestQueuedPatchesShareTheReadOfTheirHead(t *testing.T) {

@@ -50,8 +50,8 @@ type keyEntry struct {
 	writeCount int
 }
 
-// keyQueues assigns each key of a running or waiting write to a queue. A write joins the queue of its first such key.
-// The log's owner orders it with the writes of any other queue.
+// keyQueues assigns each key of a running or waiting write to a queue. A write joins the longest queue of its keys, so
+// that overlapping writes converge on one. The log's owner orders it with the writes of any other queue.
 type keyQueues struct {
 	timeout time.Duration
 	mutex   sync.Mutex
@@ -81,8 +81,10 @@ func (q *keyQueues) waitForRole(write *queuedWrite) queueRole {
 func (q *keyQueues) addWrite(write *queuedWrite) (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for index := 0; index < len(write.keys) && write.queue == nil; index++ {
-		write.queue = q.byKey[write.keys[index]].queue
+	for _, key := range write.keys {
+		if queue := q.byKey[key].queue; write.queue == nil || queue != nil && len(queue.waiting) > len(write.queue.waiting) {
+			write.queue = queue
+		}
 	}
 	if isFirst = write.queue == nil; isFirst {
 		write.queue = &keyQueue{}
