@@ -85,7 +85,11 @@ func TestSuccessorIsRefusedAfterAnotherWriteOfItsKeyOrARevocation(t *testing.T) 
 			message := successors[0].encodeMessage()
 			successors[0].prepareAttempt(message, ownerStatus)
 			message.Token, message.CanOmitRows = head.token, false
-			admitted := term.admitSuccessors(c.ctx, []*seguepb.AppendIfRequest{message}, ownerStatus.Token.AdmittedCount)
+			admitted := term.admitSuccessors(
+				c.ctx,
+				[]*seguepb.AppendIfRequest{message},
+				ownerStatus.Token.AdmittedCount,
+			)
 			assert.Equal(c, name == "nothing", admitted != nil, name)
 		})
 	}

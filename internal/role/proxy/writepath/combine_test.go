@@ -51,7 +51,7 @@ func (a addition) PatchRows(keys *column.Column, stored column.Batch) (column.Ba
 func (a addition) makeRequest(afterRead func(), keys ...int64) *milvusapi.WriteRequest {
 	return &milvusapi.WriteRequest{
 		Collection: a.fixture.Collection, Patch: a,
-		Mutation:   record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(0, keys...)[:1]},
+		Mutation: record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(0, keys...)[:1]},
 		MergeRows: func(ctx context.Context, keys *column.Column) (column.Batch, error) {
 			stored, _ := a.ReadStoredRows(ctx, keys)
 			afterRead()
@@ -221,7 +221,9 @@ func TestSuccessorsWithOtherKeysShareTheChainUnlessOneOfThoseIsWritten(t *testin
 		secondKey := f.findKeyOfLog(true, firstKey)
 		var readCount atomic.Int32
 		addTen := func(keys ...int64) func() {
-			return func() { f.checkWrite(w, addition{fixture: f, amount: 10}.makeRequest(func() { readCount.Add(1) }, keys...)) }
+			return func() {
+				f.checkWrite(w, addition{fixture: f, amount: 10}.makeRequest(func() { readCount.Add(1) }, keys...))
+			}
 		}
 		writeOnce, expected := func() {}, 20
 		if hasInterveningWrite {
@@ -230,7 +232,14 @@ func TestSuccessorsWithOtherKeysShareTheChainUnlessOneOfThoseIsWritten(t *testin
 			expected += 500
 		}
 		w.logs = delayedChains{w.logs, writeOnce}
-		f.runChain(w, chunk.RequestID{}, func() {}, addTen(hotKey, firstKey), addTen(firstKey, secondKey), addTen(secondKey))
+		f.runChain(
+			w,
+			chunk.RequestID{},
+			func() {},
+			addTen(hotKey, firstKey),
+			addTen(firstKey, secondKey),
+			addTen(secondKey),
+		)
 		assert.EqualValues(t, 11, f.ReadValue(hotKey))
 		assert.EqualValues(t, 20, f.ReadValue(firstKey))
 		assert.EqualValues(t, expected, f.ReadValue(secondKey))

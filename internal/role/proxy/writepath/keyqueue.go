@@ -82,7 +82,8 @@ func (q *keyQueues) addWrite(write *queuedWrite) (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range write.keys {
-		if queue := q.byKey[key].queue; write.queue == nil || queue != nil && len(queue.waiting) > len(write.queue.waiting) {
+		if queue := q.byKey[key].queue; write.queue == nil ||
+			queue != nil && len(queue.waiting) > len(write.queue.waiting) {
 			write.queue = queue
 		}
 	}
