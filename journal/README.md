@@ -16,6 +16,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Keyword search stores no terms, and scores with the statistics of the live rows](search/keyword-search.md)
 - [How many lists a search probes](search/index-probing.md)
 - [What index version 2 and record version 2 leave out](search/index-v2-contents.md)
+- [The proxy predicts how many levels a filter needs](search/level-prediction.md)
 - [Iterators without server state](search/iterators.md)
 - [One key index per shard](search/key-index.md)
 - [Grouped and hybrid search](search/grouped-and-hybrid-search.md)
@@ -43,6 +44,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The search loop](search/search-loop.md)
 - [Batches in the search loop, and what else made a search cheaper](search/search-batches.md)
 - [When a wide search can trust the centroids](search/uniform-lists.md)
+- [The scan kernel reads a queue of groups](search/group-queue.md)
 - [A search is bound by memory latency, not bandwidth](search/search-memory.md)
 - [The messages of a search in the proxy](search/search-messages.md)
 - [One stopping rule](search/stopping-rule.md)
@@ -66,6 +68,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [One log at 25,000 768-d rows/s](log/log-throughput.md)
 - [Segment version 2: Parquet that is searched in place](log/segment-format.md)
 - [A log owner that alone has lost the bucket](log/stalled-log-owner.md)
+- [Copies of small chunks instead of a second PUT in sequence](log/chunk-copies.md)
 - [Stores that differ from S3](log/store-differences.md)
 - [What proves a success of the store](log/store-verification.md)
 - [Batching the writes of a busy log](log/write-batching.md)

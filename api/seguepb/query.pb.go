@@ -1070,10 +1070,13 @@ type ReadResponse struct {
 	// For an iteration: one entry per shard.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
 	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
-	DistanceResiduals []float32       `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
-	TermStatistics    *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
+	// For a filtered search: ivf.Searcher.GetLevelFactor of the last query vector, in percent, and at least 1.
+	// A node that predates it reports 0.
+	LevelFactorPercent uint32          `protobuf:"varint,15,opt,name=level_factor_percent,json=levelFactorPercent,proto3" json:"level_factor_percent,omitempty"`
+	TermStatistics     *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1202,6 +1205,13 @@ func (x *ReadResponse) GetDistanceResiduals() []float32 {
 		return x.DistanceResiduals
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetLevelFactorPercent() uint32 {
+	if x != nil {
+		return x.LevelFactorPercent
+	}
+	return 0
 }
 
 func (x *ReadResponse) GetTermStatistics() *TermStatistics {
@@ -1389,7 +1399,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12needs_total_length\x18\x03 \x01(\bR\x10needsTotalLength\"f\n" +
 	"\x0eTermStatistics\x12!\n" +
 	"\ftotal_length\x18\x01 \x01(\x04R\vtotalLength\x121\n" +
-	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xf6\x04\n" +
+	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xa8\x05\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1406,7 +1416,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0ebacklog_age_ms\x18\r \x01(\rR\fbacklogAgeMs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
-	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x12>\n" +
+	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x120\n" +
+	"\x14level_factor_percent\x18\x0f \x01(\rR\x12levelFactorPercent\x12>\n" +
 	"\x0fterm_statistics\x18\x1e \x01(\v2\x15.segue.TermStatisticsR\x0etermStatisticsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +

@@ -2,6 +2,7 @@ package simd
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -148,55 +149,59 @@ func generateSlice(random *rand.Rand, query []float32, base float32) (slice Code
 	return slice, expected
 }
 
+// collectBounds returns the bounds of output by their slice's index and their position.
+func collectBounds(t *testing.T, output *ScanOutput, scanned []CodeSlice) map[[2]uint32]float32 {
+	bounds := map[[2]uint32]float32{}
+	for index, bound := range output.Bounds {
+		slice, position := output.LocateRow(scanned, index)
+		bounds[[2]uint32{slice, position}] = bound
+	}
+	require.Len(t, bounds, len(output.Bounds), "a row is repeated")
+	return bounds
+}
+
 func TestScanCodesEstimatesSignedSums(t *testing.T) {
-	require.EqualValues(t, 48, unsafe.Sizeof(CodeSlice{}))
+	require.EqualValues(t, 40, unsafe.Sizeof(CodeSlice{}))
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		for trial := range 100 {
-			wordCount := []int{1, 4, 24, 65, 1024}[trial%5]
-			query, scanned := generateFloats(random, 32*wordCount), make([]CodeSlice, 1+random.IntN(1+60/wordCount))
+			wordCount := []int{1, 2, 4, 7, 24, 65, 1024}[trial%7]
+			query, scanned := generateFloats(random, 32*wordCount), make([]CodeSlice, 1+random.IntN(1+600/wordCount))
 			if trial%2 == 0 {
 				// Equal magnitudes give the largest table entries.
 				for index := range query {
 					query[index] = 1
 				}
 			}
-			var table CodeTable
-			table.Build(query)
+			var table, portableTable CodeTable
+			table.buildAtLevel(l, query)
+			portableTable.buildAtLevel(levelPortable, query)
 			var expected []float64
 			for index := range scanned {
-				slice, bounds := generateSlice(random, query, float32(index))
+				slice, bounds := generateSlice(random, query, float32(index%8))
 				scanned[index], expected = slice, append(expected, bounds...)
 			}
 			var all, portable, passed ScanOutput
-			table.scanAtLevel(l, scanned, 0, math.MaxFloat32, &all)
-			require.Len(t, all.Bounds, len(expected))
-			table.scanAtLevel(levelPortable, scanned, 0, math.MaxFloat32, &portable)
-			require.Equal(t, portable.rows[:len(expected)], all.rows[:len(expected)])
-			cutoff, passedCount := all.Bounds[random.IntN(len(expected))], 0
-			for first := 0; first < len(scanned); first += 3 {
-				table.scanAtLevel(l, scanned[:min(first+3, len(scanned))], first, cutoff, &passed)
-			}
-			for index, bound := range all.Bounds {
-				require.InDelta(t, portable.Bounds[index], bound, 1e-4*float64(wordCount))
-				require.InDelta(
-					t,
-					expected[index],
-					bound,
-					10*math.Sqrt(float64(table.GetErrorVariance()))+0.01*math.Abs(expected[index]),
-				)
-				if bound <= cutoff {
-					require.Equal(t, bound, passed.Bounds[passedCount])
-					require.Equal(t, all.rows[index], passed.rows[passedCount])
-					passedCount++
+			table.Scan(scanned, 0, math.MaxFloat32, &all)
+			portableTable.Scan(scanned, 0, math.MaxFloat32, &portable)
+			bounds, portableBounds := collectBounds(t, &all, scanned), collectBounds(t, &portable, scanned)
+			require.Len(t, bounds, len(expected))
+			cutoff, rowIndex := all.Bounds[random.IntN(len(expected))], 0
+			for index := range scanned {
+				for position := scanned[index].start; position < scanned[index].end; position++ {
+					row := [2]uint32{uint32(index), position}
+					require.InDelta(t, portableBounds[row], bounds[row], 1e-4*float64(wordCount))
+					maxError := 10*math.Sqrt(float64(table.GetErrorVariance())) + 0.01*math.Abs(expected[rowIndex])
+					require.InDelta(t, expected[rowIndex], bounds[row], maxError)
+					rowIndex++
 				}
 			}
-			require.Len(t, passed.Bounds, passedCount)
-			slice, position := all.LocateRow(scanned, len(expected)-1)
-			require.EqualValues(t, len(scanned)-1, slice)
-			require.Equal(t, scanned[slice].end-1, position)
+			for first := 0; first < len(scanned); first += 3 {
+				table.Scan(scanned[:min(first+3, len(scanned))], first, cutoff, &passed)
+			}
+			maps.DeleteFunc(bounds, func(_ [2]uint32, bound float32) bool { return bound > cutoff })
+			require.Equal(t, bounds, collectBounds(t, &passed, scanned))
 			all.RetainAtMost(cutoff)
-			require.Equal(t, passed.Bounds, all.Bounds)
-			require.Equal(t, passed.rows[:passedCount], all.rows[:passedCount])
+			require.Equal(t, bounds, collectBounds(t, &all, scanned))
 		}
 	})
 }
@@ -220,11 +225,11 @@ func TestPackFactorsKeepsTheScaleAndRoundsTheBiasDown(t *testing.T) {
 func TestScanCodesClampsBoundsToTheFiniteRange(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, l level, random *rand.Rand) {
 		var table CodeTable
-		table.Build(generateFloats(random, 32))
+		table.buildAtLevel(l, generateFloats(random, 32))
 		for base, expected := range map[float64]float32{math.NaN(): -math.MaxFloat32, math.Inf(-1): -math.MaxFloat32, math.Inf(1): math.MaxFloat32} {
 			scanned, output := []CodeSlice{{ListTerms: ListTerms{Base: float32(base)}}}, new(ScanOutput)
 			scanned[0].SetRows(make([]byte, 8*GroupRows), 8, 0, 1)
-			table.scanAtLevel(l, scanned, 0, math.MaxFloat32, output)
+			table.Scan(scanned, 0, math.MaxFloat32, output)
 			require.Equal(t, []float32{expected}, output.Bounds)
 		}
 	})
@@ -257,15 +262,15 @@ func BenchmarkKernels(b *testing.B) {
 	var scanned [8]CodeSlice
 	var output ScanOutput
 	var scores [TileRows]float32
-	table.Build(generateFloats(random, 128))
 	data, tile, query := make([]byte, 1024*20), &NewTiles(TileRows, 128)[0], generateInt8(random, 128)
 	for index := range uint32(len(scanned)) {
 		scanned[index].SetRows(data, 20, 128*index, 128*(index+1))
 	}
 	for l := levelPortable; l <= activeLevel; l++ {
+		table.buildAtLevel(l, generateFloats(random, 128))
 		b.Run("scan1024rows/"+l.String(), func(b *testing.B) {
 			for b.Loop() {
-				table.scanAtLevel(l, scanned[:], 0, -1, &output)
+				table.Scan(scanned[:], 0, -1, &output)
 			}
 		})
 		b.Run("score128centroids/"+l.String(), func(b *testing.B) {

@@ -43,6 +43,8 @@ const (
 	Downgrade
 	// PartitionedRuns is the field RewriteTask.partition_depth.
 	PartitionedRuns
+	// OrderedLevels states that the levels of Search.probes have their groups best first, which saves a node their order.
+	OrderedLevels
 	// SparseSearch is sparse vector fields, BM25 functions and TEXT_MATCH.
 	SparseSearch
 )
@@ -79,6 +81,7 @@ var definitions = []struct {
 	{Rehearsal, "rehearsal", 0},
 	{Downgrade, "downgrade", 0},
 	{PartitionedRuns, "partitioned_runs", 0},
+	{OrderedLevels, "ordered_levels", 0},
 	{SparseSearch, "sparse_search", 3},
 }
 

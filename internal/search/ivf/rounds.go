@@ -17,17 +17,22 @@ func (p *plan) isMostlyTesting() bool {
 
 // getSpeculativeCount returns the lists whose rows can be tested for maxSpeculativeShare of an exact scan's cost.
 func (p *plan) getSpeculativeCount() float32 {
-	return maxSpeculativeShare * filterCallCost / filterTestCost * float32(p.codebook.ListCount())
+	var scanCost, rowCount float32
+	for index := range p.sources {
+		scanCost, rowCount = scanCost+p.sources[index].appendCost, rowCount+p.sources[index].rowCount
+	}
+	return maxSpeculativeShare * scanCost / (filterTestCost * rowCount) * float32(p.codebook.ListCount())
 }
 
 // planFirstRound sets the target count of p.
 func (s *Searcher) planFirstRound(p *plan) {
 	probeFactor := s.query.Effort.getProbeFactor()
 	p.targetCount = p.limitCount(probeFactor * p.calibratedCount)
-	// Each round of scanListed reads all remaining candidates, so it starts with the whole count.
-	if s.query.ProbeCount <= 0 && !p.hasMethod(scanListed) {
+	// The rule is least reliable for a sparse plan, which therefore starts with the whole count.
+	if sparsity := computeSparsity(p.candidateShare); s.query.ProbeCount <= 0 && sparsity < 1 {
 		minCount := min(p.difficulty, 1) * p.codebook.getMinProbeCount()
-		p.setTargetCount(probeFactor * max(firstRoundShare*p.calibratedCount, minCount))
+		share := firstRoundShare + (1-firstRoundShare)*sparsity
+		p.setTargetCount(probeFactor * max(share*p.calibratedCount, minCount))
 	}
 	if s.query.ProbeCount <= 0 && p.isMostlyTesting() {
 		p.targetCount = min(p.targetCount, p.limitCount(p.getSpeculativeCount()))

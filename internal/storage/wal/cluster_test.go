@@ -109,6 +109,8 @@ type testProcess struct {
 	bucketDown   atomic.Bool
 	interceptor  atomic.Pointer[objstore.Interceptor]
 	requestCount atomic.Int64
+	// copiesFail fails each PUT of a chunk's copy, so that its acknowledgement waits for the stored end.
+	copiesFail atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
@@ -118,7 +120,7 @@ func (c *testCluster) addProcess() *testProcess {
 	p := &testProcess{cluster: c, store: c.store.NewClient(), connections: map[string]*grpc.ClientConn{}}
 	p.store.SetInterceptor(func(ctx context.Context, request objstore.Request, apply func() error) error {
 		p.requestCount.Add(1)
-		if p.bucketDown.Load() {
+		if p.bucketDown.Load() || p.copiesFail.Load() && request.Method == "PUT" && isCopyKey(request.Key) {
 			return errInjected
 		}
 		if interceptor := p.interceptor.Load(); interceptor != nil {
@@ -202,13 +204,11 @@ type rpcInterceptor func(ctx context.Context, method string, handle func() (any,
 type testOwner struct {
 	*testProcess
 	*Server
-	name       string
-	listener   *bufconn.Listener
-	grpcServer *grpc.Server
-	etcdDown   atomic.Bool
-	fresh      atomic.Bool
-	// lacksHandover makes this owner release its log instead of handing it over.
-	lacksHandover  atomic.Bool
+	name           string
+	listener       *bufconn.Listener
+	grpcServer     *grpc.Server
+	etcdDown       atomic.Bool
+	fresh          atomic.Bool
 	gateCheckCount atomic.Int64
 	rpcInterceptor atomic.Pointer[rpcInterceptor]
 	// callCounts maps a method name to an *atomic.Int64.
@@ -229,9 +229,6 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.UnaryInterceptor(
 			func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-				if logRequest, isLogRequest := request.(*seguepb.LogRequest); isLogRequest && o.lacksHandover.Load() {
-					logRequest.AcceptsHandover = false
-				}
 				return o.interceptCall(ctx, info.FullMethod, func() (any, error) { return handler(ctx, request) })
 			},
 		),

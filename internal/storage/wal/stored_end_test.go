@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ func isStoredEndKey(key string) bool {
 }
 
 func (o *testOwner) failStoredEnds() {
+	o.copiesFail.Store(true)
 	o.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 		if request.Method == "PUT" && isStoredEndKey(request.Key) {
 			return errInjected
@@ -29,6 +31,7 @@ func (o *testOwner) failStoredEnds() {
 func TestStoredEndRevealsLostLastChunks(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		first := c.startOwner("a", Limits{})
+		first.copiesFail.Store(true)
 		c.appendNumbers(5)
 		first.kill()
 		for _, sequence := range []uint64{4, 5, 6} {
@@ -80,6 +83,7 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 	const chunkCount, maxPutCount = 2100, 1024
 	runCluster(t, func(c *testCluster) {
 		owner, putCounts := c.startOwner("a", Limits{}), map[string]int{}
+		owner.copiesFail.Store(true)
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
@@ -104,7 +108,7 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 
 func TestOwnerReplacesADamagedStoredEnd(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{})
+		c.startOwner("a", Limits{}).copiesFail.Store(true)
 		c.appendValues("x")
 		key := catalog.FormatSpanEndPrefix(testLog) + "0000000000001024"
 		outdated, _, err := c.store.Get(c.ctx, key)
@@ -175,18 +179,51 @@ func TestSuccessorWhoseFenceIsLostDuringItsWaitFencesAgain(t *testing.T) {
 
 func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{}).
-			setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-				err := apply()
-				if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
-					return errInjected
-				}
-				return err
-			})
+		owner := c.startOwner("a", Limits{})
+		owner.copiesFail.Store(true)
+		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+			err := apply()
+			if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
+				return errInjected
+			}
+			return err
+		})
 		sequence := c.appendValues("x", "y")
 		end, err := catalog.New(c.store).ReadLogEnd(c.ctx, testLog)
 		require.NoError(c, err)
 		require.Equal(c, sequence+1, end)
 		require.Equal(c, []string{"x", "y"}, c.readValues())
 	})
+}
+
+func TestPausedOwnerAcknowledgesNoLostChunkWhoseKeyASuccessorHasTaken(t *testing.T) {
+	for _, hasResponse := range []bool{false, true} {
+		runCluster(t, func(c *testCluster) {
+			paused, resumed := c.startOwner("a", Limits{}), make(chan struct{})
+			time.Sleep(time.Second)
+			var hasSentChunk atomic.Bool
+			paused.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+				if !isChunkRequest(request, "PUT", 2) || hasSentChunk.Swap(true) {
+					<-resumed
+				}
+				err := apply()
+				if !hasResponse {
+					<-resumed
+				}
+				return err
+			})
+			paused.etcdDown.Store(true)
+			loggedSequence := make(chan uint64, 1)
+			go func() {
+				response, _ := paused.Append(c.ctx, makeRequest(1, 2, false))
+				loggedSequence <- response.GetSequence()
+			}()
+			c.waitForChunk(2)
+			c.replaceObject(formatTestKey(2), nil)
+			c.startOwner("b", Limits{})
+			close(resumed)
+			require.Zero(c, <-loggedSequence)
+			require.Empty(c, c.readValues())
+		})
+	}
 }
