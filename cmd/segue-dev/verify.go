@@ -63,7 +63,7 @@ func newVerifyCommand() *cobra.Command {
 		"after the upgrade, also downgrade and restart on the old binaries",
 	)
 	flags.BoolVar(&config.Features, "features", false,
-		"instead of the upgrade, run on generation 3 with text, sparse and float16 fields")
+		"instead of the upgrade, run on generation 3 with text, sparse and float16 fields and schema changes")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "inject only these of "+strings.Join(verify.ListFaults(), ", "))
 	flags.StringSliceVar(&config.FaultRoles, "fault-roles", nil, "select the nodes of a fault only from these roles")
 	flags.StringSliceVar(&config.Endpoints, "endpoint", nil, "HOST:PORT of each proxy or balancer of a running cluster")

@@ -64,6 +64,7 @@ func TestCheckerDetectsEachDefect(t *testing.T) {
 			t.Parallel()
 			config := verify.Config{
 				Duration:   seedDuration,
+				Features:   d.needsFeatures,
 				Faults:     d.faults,
 				FaultRoles: d.faultRoles,
 				Cluster: localcluster.Config{

@@ -23,6 +23,8 @@ type defect struct {
 	expectedMessage string
 	// faults and faultRoles shorten the search. Without faults, the nodes are only restarted out of order.
 	faults, faultRoles []string
+	// needsFeatures selects verify.Config.Features.
+	needsFeatures bool
 	// nextChange removes, in another file, a second check that would mask the defect.
 	nextChange *defect
 }
@@ -224,6 +226,29 @@ var defects = []defect{
 		original:        "t.retryRecoveryStep(loader.loadArchives)",
 		expectedRules:   []history.Rule{history.RuleStaleRow},
 		expectedMessage: "keyed resend",
+	},
+	{
+		name: "outdated-schema-is-accepted", path: "internal/storage/wal/admission.go",
+		original:    "case !t.server.directory.acceptsSchemaEpoch(request):",
+		replacement: "case false:",
+		nextChange: &defect{
+			path:        "internal/role/query/schema.go",
+			original:    "epoch > requestedEpoch && !request.GetStrong() {",
+			replacement: "epoch > requestedEpoch {",
+		},
+		expectedRules:   []history.Rule{history.RuleRowContent},
+		expectedMessage: "modeled_",
+		needsFeatures:   true,
+		faults:          []string{"partition", "pause"},
+		faultRoles:      []string{"proxy"},
+	},
+	{
+		name: "padding-omits-default", path: "internal/model/schema/padding.go",
+		original:        "if field.DefaultValue == nil {",
+		replacement:     "if !IsHidden(field) {",
+		expectedRules:   []history.Rule{history.RuleRowContent},
+		expectedMessage: "modeled_",
+		needsFeatures:   true,
 	},
 }
 

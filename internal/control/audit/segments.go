@@ -75,6 +75,8 @@ func (a *Auditor) planRepeatedFlush(records catalog.CollectionRecords, segment *
 	fields := collection.GetSchema().GetFields()
 	fieldCount := schema.CountOriginalFields(collection.GetSchema()) + int(segment.GetAddedFieldCount())
 	collection.Schema.Fields = fields[:min(fieldCount, len(fields))]
+	// A flush removes no row, and the rules of a removal can name hidden fields that were added after it.
+	collection.RowRemoval, collection.Schema.Partitions, collection.Schema.LastPartitionId = nil, nil, 0
 	for _, codebook := range collection.GetCodebooks() {
 		codebook.Active = slices.ContainsFunc(segment.GetIndexes(), func(index *seguepb.IndexReference) bool {
 			return index.GetCodebookId() == codebook.GetId()

@@ -176,6 +176,13 @@ func TestPlanSelectsTasks(t *testing.T) {
 			i.Generation, i.Failures = 2, map[string]Failure{"b": {Count: 1, BackedOff: true}}
 			i.Running = []*Task{{RunID: "r", Inputs: &seguepb.ShardContents{Segments: i.listSegments()[:1]}}}
 		}, []string{"conversion [c] into r"}},
+		"removed rows need no tombstones": {func(i *Input) {
+			i.DeadRowCounts, i.Collection.RowRemoval = map[string]uint64{"a": 40_000}, &seguepb.RowRemoval{Revision: 1}
+		}, []string{"dead rows [a] into r"}},
+		"unflushed deletes after a removal": {func(i *Input) {
+			i.DeadRowCounts, i.Collection.RowRemoval = map[string]uint64{"a": 40_000}, &seguepb.RowRemoval{Revision: 1}
+			i.listSegments()[0].RemovalRevision = 1
+		}, nil},
 		"paused conversion":  {func(i *Input) { i.Generation, i.ConversionPaused = 2, true }, nil},
 		"sealed shard":       {func(i *Input) { i.Generation, i.Manifest.Sealed = 2, true }, nil},
 		"unflushed deletes":  {func(i *Input) { i.DeadRowCounts = map[string]uint64{"a": 40_000} }, nil},

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -156,5 +157,32 @@ func TestRepairKeepsAFileForAQueryNodeWhoseRegistrationHasExpired(t *testing.T) 
 		require.Contains(t, result.GetRemaining()[0].GetRemedy(), "node paused may have an intact copy")
 		time.Sleep(5 * time.Minute)
 		require.Len(t, c.repair().GetRepaired(), 1)
+	})
+}
+
+func TestRepairWritesALostSegmentAgainAfterSchemaChanges(t *testing.T) {
+	runWithCluster(t, Config{GracePeriod: -1, SegmentBytes: 16 << 10}, func(t *testing.T, c *testCluster) {
+		changeRecord := func(change func(*seguepb.CollectionRecord) error) {
+			_, err := c.mirror.UpdateCollection(t.Context(), 1, change)
+			require.NoError(t, err)
+		}
+		c.writeDeletes()
+		changeRecord(func(collection *seguepb.CollectionRecord) error {
+			field := &seguepb.Field{Name: "score", Type: schema.TypeInt64, Nullable: true}
+			change := &seguepb.SchemaChange{Change: &seguepb.SchemaChange_AddedField{AddedField: field}}
+			return schema.ApplyChange(collection, change, time.Now().UnixMilli())
+		})
+		c.writeChunk(1, makeKeys(600, 100), record.Insert)
+		// The cutoff depends on a hidden field that the segment lacks.
+		changeRecord(func(collection *seguepb.CollectionRecord) error {
+			err := schema.SetTTL(collection, 3600, time.Now().UnixMilli())
+			schema.AdvanceExpiry(collection, time.Now().UnixMilli(), 0)
+			return err
+		})
+		segments := c.getContents(1, 1).GetSegments()
+		c.replaceObject(segments[len(segments)-1].GetFiles()[0].GetKey(), nil)
+		repaired := c.repair().GetRepaired()
+		require.Len(t, repaired, 1)
+		require.False(t, repaired[0].GetLosesData())
 	})
 }

@@ -180,3 +180,14 @@ func getOutcome(operation *history.Operation, err error) history.Outcome {
 	}
 	return history.Unknown
 }
+
+// bindRequest returns callMethod for a request whose response is not needed.
+func bindRequest[Request, Response any](
+	method func(milvuspb.MilvusServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
+) func(context.Context, *client) error {
+	return func(ctx context.Context, c *client) error {
+		_, err := callMethod(ctx, c, nil, method, request)
+		return err
+	}
+}

@@ -245,6 +245,9 @@ func (r *run) execute(ctx context.Context) (shardCount int, err error) {
 	}
 	if r.cluster == nil {
 		r.snapshots, r.collections = nil, nil
+		for _, c := range r.modeledCollections {
+			r.abandonedNames.Store(c.name, true)
+		}
 		if err := r.dropUnused(context.WithoutCancel(ctx)); err != nil {
 			r.addEvent("drop the collections: %v", err)
 		}

@@ -30,7 +30,7 @@ type script struct {
 }
 
 func (w *workload) listScripts() []*script {
-	return []*script{
+	return append([]*script{
 		w.newWriteScript("resends", 6, w.writeWithResends),
 		{name: "alias change", rate: 0.5, run: w.switchAlias},
 		{name: "query iterator", rate: 1, run: w.runQueryIterator},
@@ -41,7 +41,7 @@ func (w *workload) listScripts() []*script {
 		{name: "late alias change", rate: 0.1, run: w.alterAliasAfterTimeout},
 		{name: "late drop", rate: 0.1, run: w.createAfterDropTimeout},
 		w.newWriteScript("partial upsert", 2, w.writeDuringPartialUpserts),
-	}
+	}, w.listSchemaScripts()...)
 }
 
 func (s *script) runAndCount(ctx context.Context, random *rand.Rand) {

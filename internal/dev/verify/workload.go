@@ -61,6 +61,8 @@ type workload struct {
 	// abandonedNames has the collections that dropUnused drops although they lack the prefix.
 	abandonedNames sync.Map
 	keyedWrites    keyedWrites
+	// modeledCollections is empty without Config.Features.
+	modeledCollections []*modeledCollection
 }
 
 // loadCollections creates the collections with their initial rows.
@@ -98,7 +100,10 @@ func (w *workload) loadCollections(ctx context.Context, random *rand.Rand) error
 			return fmt.Errorf("load collection %s: %w", c.name, err)
 		}
 	}
-	return nil
+	if config.Features {
+		w.planModeledCollections(random)
+	}
+	return w.checkModeledCollections(ctx)
 }
 
 func (c *collection) allocateSlots(count int64) []history.Row {
@@ -193,5 +198,5 @@ func (w *workload) scanCollections(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return w.checkModeledCollections(ctx)
 }

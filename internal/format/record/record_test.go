@@ -184,3 +184,16 @@ func BenchmarkCodec(b *testing.B) {
 		})
 	}
 }
+
+func TestRecordOfAnEarlierSchemaIsPaddedAndOneOfALaterSchemaIsRefused(t *testing.T) {
+	for seed := range 60 {
+		earlier := columnartest.NewRandomSchema(columnartest.NewRandom(seed))
+		later, mutation := columnartest.AddFields(earlier), newMutation(seed, earlier, operations[seed%2], 1+seed%20)
+		padded := record.Mutation{Operation: mutation.Operation, Rows: columnartest.PadRows(later, mutation.Rows)}
+		for _, codec := range codecs {
+			requireDecodedMutation(t, padded, later, encodeMutation(t, codec, earlier, mutation))
+			_, err := record.Decode(codecs, earlier, encodeMutation(t, codec, later, padded))
+			require.ErrorIs(t, err, format.ErrUnknownColumns, "version %d", codec.Version())
+		}
+	}
+}

@@ -340,3 +340,21 @@ func BenchmarkCodec(b *testing.B) {
 		})
 	}
 }
+
+func TestSegmentOfAnEarlierSchemaIsPaddedAndOneOfALaterSchemaIsRefused(t *testing.T) {
+	runForEachCodec(t, func(t *testing.T, codec segment.Codec) {
+		for seed := range 60 {
+			earlier := columnartest.NewRandomSchema(columnartest.NewRandom(seed))
+			later, rows := columnartest.AddFields(earlier), newRows(seed, earlier, seed%20)
+			// The column of positions follows those of the fields.
+			padded := append(columnartest.PadRows(later, rows[:len(rows)-1]), rows[len(rows)-1])
+			files := encodeRows(t, codec, earlier, rows)
+			decoded, err := readRows(codec, later, files)
+			require.NoError(t, err)
+			require.Equal(t, columnartest.FormatRows(padded), columnartest.FormatRows(decoded), "seed %d", seed)
+			require.NoError(t, verifyFiles(codec, later, files))
+			_, err = codec.Open(earlier, encodeRows(t, codec, later, padded))
+			require.ErrorIs(t, err, format.ErrUnknownColumns)
+		}
+	})
+}

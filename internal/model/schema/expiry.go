@@ -27,8 +27,10 @@ func GetExpiryInterval(schema *seguepb.Schema) time.Duration {
 func AdvanceExpiry(record *seguepb.CollectionRecord, nowMs int64, elapsed time.Duration) {
 	removal := ensureRowRemoval(record)
 	// The excess lets the clock catch up after an outage.
-	removal.ClockUnixMs = min(nowMs, removal.GetClockUnixMs()+elapsed.Milliseconds()*11/10)
-	raiseCutoff(record, removal.GetClockUnixMs()-GetExpiryInterval(record.GetSchema()).Milliseconds())
+	timeMs := min(nowMs, removal.GetClockUnixMs()+elapsed.Milliseconds()*11/10)
+	// A clock that followed a jump back would need ten times the jump to return.
+	removal.ClockUnixMs = max(removal.GetClockUnixMs(), timeMs)
+	raiseCutoff(record, timeMs-GetExpiryInterval(record.GetSchema()).Milliseconds())
 }
 
 // raiseCutoff removes the rows that have expired at the Unix time timeMs.

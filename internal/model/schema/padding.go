@@ -33,6 +33,11 @@ func NewPadding(field *seguepb.Field, rowCount int) (column.Column, error) {
 	return padding, nil
 }
 
+// IsPaddingValue reports whether field has this value in a row that omits it.
+func IsPaddingValue(field *seguepb.Field, value []byte, isNull bool) bool {
+	return isNull == (field.DefaultValue == nil) && (isNull || bytes.Equal(value, field.DefaultValue))
+}
+
 // AppendPadding returns rows, which has a prefix of the columns of NewBatch, with all of them. It may modify the array
 // of rows.
 func AppendPadding(schema *seguepb.Schema, rows column.Batch, rowCount int) (column.Batch, error) {

@@ -1,7 +1,6 @@
 package milvusapi
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -228,8 +227,7 @@ func findRebuiltPut(ctx context.Context, backend ResendBackend, request *WriteRe
 // isPadding reports whether each row has the value that field has in a row which omits it.
 func isPadding(field *seguepb.Field, values *column.Column) bool {
 	for row := range values.Len() {
-		if values.IsNull(row) != (field.DefaultValue == nil) ||
-			!values.IsNull(row) && !bytes.Equal(values.Bytes(row), field.DefaultValue) {
+		if !schema.IsPaddingValue(field, values.Bytes(row), values.IsNull(row)) {
 			return false
 		}
 	}

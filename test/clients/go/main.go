@@ -198,6 +198,9 @@ func main() {
 	case "field-types":
 		runWithTimeout(func(ctx context.Context) { runFieldTypes(ctx, os.Args[2], os.Args[3]) })
 		return
+	case "schema-changes":
+		runWithTimeout(func(ctx context.Context) { runSchemaChanges(ctx, os.Args[2], os.Args[3]) })
+		return
 	case "keyed-writes":
 		runKeyedWrites(os.Args[2], os.Args[3])
 		return

@@ -287,6 +287,29 @@ def test_no_call_fails_and_no_value_is_lost_during_changes(
     assert [row["price"] for row in rows][30:] == [prices[2]] * 30 + [prices[3]] * 30
 
 
+def test_iterators_continue_across_changes(client: MilvusClient, name: str) -> None:
+    create_items(client, name)
+    client.insert(name, make_rows(range(60)))
+    client.flush(name)
+    options: Row = {"batch_size": 20, "output_fields": ["*"], **STRONG}
+    searching = client.search_iterator(name, [[0, 0]], **options)
+    querying = client.query_iterator(name, **options)
+    changes: list[Callable[[], None]] = [
+        lambda: add_field(client, name, "tier"),
+        lambda: client.alter_collection_properties(name, {TTL: 3600}),
+        lambda: None,
+    ]
+    for page, change_schema in enumerate(changes):
+        expected = list(range(20 * page, 20 * page + 20))
+        hits = searching.next()
+        assert hits is not None
+        assert [hit["id"] for hit in hits] == expected
+        assert [row["id"] for row in querying.next()] == expected
+        change_schema()
+    assert hits is not None
+    assert hits[0]["entity"]["tier"] == "standard"
+
+
 def test_added_field_masks_a_dynamic_key(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
