@@ -14,6 +14,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Which searches get more than their effort](search/hard-queries.md)
 - [Codes, kernels and the content of index version 2](search/index-codes.md)
 - [Keyword search stores no terms, and scores with the statistics of the live rows](search/keyword-search.md)
+- [16-bit vectors are stored at their width](search/sixteen-bit-vectors.md)
 - [How many lists a search probes](search/index-probing.md)
 - [What index version 2 and record version 2 leave out](search/index-v2-contents.md)
 - [The proxy predicts how many levels a filter needs](search/level-prediction.md)
@@ -53,6 +54,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 ## The log and stored data
 
 - [Partial upsert](log/partial-upsert.md)
+- [A database is a prefix of names, and a record that uses generation 3 has version 2](control/databases.md)
 - [The conditional append](log/conditional-append.md)
 - [Conditional writes on MinIO](log/conditional-writes.md)
 - [Missing and outdated records](log/damage.md)

@@ -51,8 +51,30 @@ One run of 5 s each, with 2 proxies, the store above, and a machine at a load of
 
 In the same run, 16 callers with disjoint keys wrote 128 rows/s.
 
+## Calls of several rows
+
+One shared key made calls of 100 rows run one at a time. Now a call queues behind any call of its proxy with which it shares a key. The head also reads the other rows of the waiting calls, after its tokens,
+and sends each log one chain. The owner treats the head as a write of all the chain's keys, so a conflict reserves them all, and admits the successors under one lock.
+
+- A successor is patched as a whole before any of its parts is sent, so an invalid call still writes nothing. One that is logged only in some logs queues again.
+- After a conflict the chain takes no new key. The reservation does not grow, so new keys could make every attempt fail.
+- An owner of 5ea03d12 refuses such a chain as invalid, and its calls run one at a time.
+- The first version joined the queue of a call's first shared key. With uniform keys that gave many small queues whose chains conflicted with each other, and was slower than no combining. Joining the longest queue makes them converge.
+
+Rows/s, with the p50 in ms. One run of 6 s each, 100 rows per call, 2 proxies and the store above, at a load of 100 to 160 on 32 cores. No call failed.
+
+| Keys | Callers | Before | First queue | Longest queue |
+| --- | --- | --- | --- | --- |
+| Disjoint | 96 | 20,700 (413) | 23,400 (370) | |
+| Disjoint | 192 | | | 29,900 (560) |
+| One in common | 96 | 1,650 (5,623) | 16,800 (523) | |
+| Zipf, exponent 1.1 | 96 | 1,020 (7,771) | 15,400 (565) | |
+| Zipf, over REST | 192 | | | 21,600 (845) |
+| Uniform | 96 | 5,630 (1,573) | 4,380 (1,941) | 10,900 (696) |
+| Uniform | 192 | | | 16,300 (974) |
+
 ## Open
 
-Calls of several rows are not combined. Their parts in different logs would join different chains, and a successor's other keys need their own condition.
+The chains of two proxies alternate, and each loses its first attempt to the other, so calls that share keys stay below 25,000 rows/s. Reserving the keys with the token would save that attempt.
 
 The Node SDK 2.6.17 sends null for a nullable field that only some rows of the request have, which a run on a cluster confirmed. The request equals one with explicit nulls.

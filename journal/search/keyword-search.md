@@ -70,3 +70,17 @@ Catalog records keep envelope version 1: `check` and `repair` of d58eb88 found n
 ## Tests
 
 The seeded comparison with a scan fails if ties are pruned, or if the bounds are not scaled. It passed without the check that a skipped block ends in its window, so that has a test of its own.
+
+## Memory of distinct terms
+
+The estimate of a build was 4 times the column, which assumes repeated terms. Rows whose terms are all distinct take about 10 times in a segment, and 16 times while they are unflushed.
+The worst-case factor would refuse ordinary text. The estimates now analyze a sixteenth of the rows, and let the rest add terms at the rate of those that the sample has once.
+
+| Terms of 10,000 rows | Estimate / measured, segment | Unflushed |
+| --- | --- | --- |
+| All distinct | 1.5 | 1.1 |
+| Zipf | 1.6 | 1.4 |
+| 1,000 words | 1.1 | 0.9 |
+| 16,000 equally frequent sparse indexes | 3.2 | 3.4 |
+
+Milvus also refuses a negative sparse value (`ValidateSparseFloatRows` in its source).
