@@ -101,10 +101,10 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
 		&seguepb.NodeDirective{}: 17, &seguepb.ReplicaAssignment{}: 7,
-		&seguepb.Routing{}: 4, &seguepb.CollectionRoute{}: 7,
+		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()
-		for _, unsentName := range []protoreflect.Name{"alias", "name_loss_unix_ms"} {
+		for _, unsentName := range []protoreflect.Name{"alias", "database", "name_loss_unix_ms"} {
 			if fields.ByName(unsentName) != nil {
 				expectedCount++
 			}
