@@ -621,9 +621,12 @@ func (x *NodeReport) GetMemoryUsedBytes() uint64 {
 
 // The reads and writes that a proxy has admitted since its start.
 type RequestCounts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TotalCount    uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
-	FailureCount  uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TotalCount   uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	FailureCount uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The calls of its successful reads, by the query node's address. A failure is a call whose answer was not used. An
+	// entry starts at 0 again after its node has been absent.
+	CallCounts    map[string]*RequestCounts `protobuf:"bytes,3,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +673,13 @@ func (x *RequestCounts) GetFailureCount() uint64 {
 		return x.FailureCount
 	}
 	return 0
+}
+
+func (x *RequestCounts) GetCallCounts() map[string]*RequestCounts {
+	if x != nil {
+		return x.CallCounts
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2656,11 +2666,16 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
-	"\r_bucket_errorJ\x04\b\f\x10\r\"U\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\"\xf1\x01\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +
-	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\"\x99\x04\n" +
+	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12E\n" +
+	"\vcall_counts\x18\x03 \x03(\v2$.segue.RequestCounts.CallCountsEntryR\n" +
+	"callCounts\x1aS\n" +
+	"\x0fCallCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\x99\x04\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -2899,7 +2914,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -2936,109 +2951,112 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 32: segue.NodeRegistration.ReadVersionsEntry
 	nil,                             // 33: segue.NodeRegistration.WriteVersionsEntry
 	nil,                             // 34: segue.NodeReport.FilterUsesEntry
-	nil,                             // 35: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 36: segue.Routing.AliasesEntry
-	nil,                             // 37: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 38: segue.Routing.DatabasesEntry
-	nil,                             // 39: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 40: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 41: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 42: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 43: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 44: segue.GraceTimes.CollectionsEntry
-	nil,                             // 45: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 46: segue.LogReport
-	(*RecallAudit)(nil),             // 47: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 48: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 49: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 50: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 51: segue.CollectionRecord
-	(*Manifest)(nil),                // 52: segue.Manifest
-	(*PathStep)(nil),                // 53: segue.PathStep
-	(*Schema)(nil),                  // 54: segue.Schema
-	(*SchemaChange)(nil),            // 55: segue.SchemaChange
-	(*Segment)(nil),                 // 56: segue.Segment
-	(*Shard)(nil),                   // 57: segue.Shard
-	(*Database)(nil),                // 58: segue.Database
-	(Metric)(0),                     // 59: segue.Metric
+	nil,                             // 35: segue.RequestCounts.CallCountsEntry
+	nil,                             // 36: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 37: segue.Routing.AliasesEntry
+	nil,                             // 38: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 39: segue.Routing.DatabasesEntry
+	nil,                             // 40: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 41: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 42: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 43: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 44: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 45: segue.GraceTimes.CollectionsEntry
+	nil,                             // 46: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 47: segue.LogReport
+	(*RecallAudit)(nil),             // 48: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 49: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 50: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 51: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 52: segue.CollectionRecord
+	(*Manifest)(nil),                // 53: segue.Manifest
+	(*PathStep)(nil),                // 54: segue.PathStep
+	(*Schema)(nil),                  // 55: segue.Schema
+	(*SchemaChange)(nil),            // 56: segue.SchemaChange
+	(*Segment)(nil),                 // 57: segue.Segment
+	(*Shard)(nil),                   // 58: segue.Shard
+	(*Database)(nil),                // 59: segue.Database
+	(Metric)(0),                     // 60: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	32, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
 	33, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	3,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	6,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	46, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
+	47, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
 	34, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	30, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	47, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	48, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	48, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	49, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
 	5,  // 9: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	35, // 10: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	49, // 11: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	50, // 12: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	8,  // 13: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	11, // 14: segue.NodeDirective.routing:type_name -> segue.Routing
-	48, // 15: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	51, // 16: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	52, // 17: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	9,  // 18: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	10, // 19: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 20: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	53, // 21: segue.FilterUse.path:type_name -> segue.PathStep
-	12, // 22: segue.Routing.collections:type_name -> segue.CollectionRoute
-	36, // 23: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	37, // 24: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	38, // 25: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	51, // 26: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	13, // 27: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	54, // 28: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	39, // 29: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	40, // 30: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	41, // 31: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	55, // 32: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 33: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	42, // 34: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	56, // 35: segue.CollectionState.segments:type_name -> segue.Segment
-	30, // 36: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	31, // 37: segue.Assignment.drains:type_name -> segue.DrainRecord
-	43, // 38: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	44, // 39: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	45, // 40: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	57, // 41: segue.ShardAssignment.shard:type_name -> segue.Shard
-	3,  // 42: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	2,  // 43: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	2,  // 44: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	9,  // 45: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	58, // 46: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	59, // 47: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	29, // 48: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	4,  // 49: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	14, // 50: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	16, // 51: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	17, // 52: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	18, // 53: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	19, // 54: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	20, // 55: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	22, // 56: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	24, // 57: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	24, // 58: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	24, // 59: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	7,  // 60: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	15, // 61: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	21, // 62: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	21, // 63: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	21, // 64: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	21, // 65: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	21, // 66: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	23, // 67: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	25, // 68: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	25, // 69: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	25, // 70: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	60, // [60:71] is the sub-list for method output_type
-	49, // [49:60] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	35, // 10: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	36, // 11: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	50, // 12: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	51, // 13: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	8,  // 14: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	11, // 15: segue.NodeDirective.routing:type_name -> segue.Routing
+	49, // 16: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	52, // 17: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	53, // 18: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	9,  // 19: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	10, // 20: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 21: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	54, // 22: segue.FilterUse.path:type_name -> segue.PathStep
+	12, // 23: segue.Routing.collections:type_name -> segue.CollectionRoute
+	37, // 24: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	38, // 25: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	39, // 26: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	52, // 27: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	13, // 28: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	55, // 29: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	40, // 30: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	41, // 31: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	42, // 32: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	56, // 33: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 34: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	43, // 35: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	57, // 36: segue.CollectionState.segments:type_name -> segue.Segment
+	30, // 37: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	31, // 38: segue.Assignment.drains:type_name -> segue.DrainRecord
+	44, // 39: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	45, // 40: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	46, // 41: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	58, // 42: segue.ShardAssignment.shard:type_name -> segue.Shard
+	3,  // 43: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	2,  // 44: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	2,  // 45: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	9,  // 46: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	5,  // 47: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	59, // 48: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	60, // 49: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	29, // 50: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	4,  // 51: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	14, // 52: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	16, // 53: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	17, // 54: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	18, // 55: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	19, // 56: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	20, // 57: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	22, // 58: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	24, // 59: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	24, // 60: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	24, // 61: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	7,  // 62: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	15, // 63: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	21, // 64: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	21, // 65: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	21, // 66: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	21, // 67: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	21, // 68: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	23, // 69: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	25, // 70: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	25, // 71: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	25, // 72: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	62, // [62:73] is the sub-list for method output_type
+	51, // [51:62] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3060,7 +3078,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

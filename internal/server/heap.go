@@ -18,9 +18,9 @@ const (
 	// targetCollectionInterval is the time that the headroom should last at the current allocation rate.
 	targetCollectionInterval = 2 * time.Second
 	defaultGCPercent         = 100
-	// A large heap consists of indexes without pointers, which a collection does not scan. Its garbage is at most
-	// maxGarbageBytes, or largeHeapGCPercent of the live bytes if that is more.
-	maxGarbageBytes, largeHeapGCPercent = 512 << 20, 25
+	// A large heap consists of indexes and buffers without pointers, which a collection does not scan. Its garbage is at
+	// most maxHeadroomBytes, or largeHeapGCPercent of the live bytes if that is more.
+	largeHeapGCPercent = 25
 	// minGCPercent bounds the processor time that collections take near the memory limit.
 	minGCPercent = 20
 	// runtimeMetadataBytes is about what the runtime's soft limit counts beside the heap.
@@ -59,6 +59,9 @@ func (t *heapTuner) adjustPercent() {
 		liveBytes,
 		float64(allocatedBytes-t.allocatedBytes)/now.Sub(t.collectionTime).Seconds(),
 	)
+	if memory.IsPageCacheScarce() {
+		percent = min(percent, computeScarceGCPercent(liveBytes))
+	}
 	usage := t.monitor.GetUsage()
 	usableBytes := memory.GetUsableBytes(usage.LimitBytes) - usage.FragmentationBytes
 	percent = limitGCPercent(percent, liveBytes, usableBytes)
@@ -73,8 +76,8 @@ func (t *heapTuner) adjustPercent() {
 // computeGCPercent at most doubles current, so that a burst at startup leaves no large heap. It ignores
 // small changes, because each one stops the world.
 func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond float64) int {
-	if liveBytes > maxGarbageBytes {
-		return max(int(100*maxGarbageBytes/liveBytes), largeHeapGCPercent)
+	if liveBytes > maxHeadroomBytes {
+		return max(int(100*maxHeadroomBytes/liveBytes), largeHeapGCPercent)
 	}
 	headroomBytes := min(allocatedBytesPerSecond*targetCollectionInterval.Seconds(), maxHeadroomBytes)
 	percent := min(max(int(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes))), defaultGCPercent), 2*current)
@@ -82,6 +85,11 @@ func computeGCPercent(current int, liveBytes uint64, allocatedBytesPerSecond flo
 		return current
 	}
 	return percent
+}
+
+// computeScarceGCPercent leaves the memory to the page cache, except for maxHeadroomBytes or largeHeapGCPercent.
+func computeScarceGCPercent(liveBytes uint64) int {
+	return max(int(100*maxHeadroomBytes/max(liveBytes, minHeadroomBytes)), largeHeapGCPercent)
 }
 
 // limitGCPercent lowers percent so that garbage does not take the heap above two thirds of limitBytes.
