@@ -1458,8 +1458,10 @@ type Manifest struct {
 	Sealed bool `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Rows of every flush so far, which measures turnover. A split divides it between the children.
 	FlushedRowCount uint64 `protobuf:"varint,20,opt,name=flushed_row_count,json=flushedRowCount,proto3" json:"flushed_row_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with sealed, since the collection's record then loses the shard. Earlier releases keep it, and do not set it.
+	SealedShard   *Shard `protobuf:"bytes,30,opt,name=sealed_shard,json=sealedShard,proto3" json:"sealed_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -1532,6 +1534,13 @@ func (x *Manifest) GetFlushedRowCount() uint64 {
 		return x.FlushedRowCount
 	}
 	return 0
+}
+
+func (x *Manifest) GetSealedShard() *Shard {
+	if x != nil {
+		return x.SealedShard
+	}
+	return nil
 }
 
 type Snapshot struct {
@@ -2396,14 +2405,15 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xf8\x02\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa9\x03\n" +
 	"\bManifest\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x120\n" +
 	"\bcontents\x18\x02 \x01(\v2\x14.segue.ShardContentsR\bcontents\x12<\n" +
 	"\tsnapshots\x18\x03 \x03(\v2\x1e.segue.Manifest.SnapshotsEntryR\tsnapshots\x127\n" +
 	"\rretired_files\x18\x04 \x03(\v2\x12.segue.RetiredFileR\fretiredFiles\x12\x16\n" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12*\n" +
-	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x1aR\n" +
+	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x12/\n" +
+	"\fsealed_shard\x18\x1e \x01(\v2\f.segue.ShardR\vsealedShard\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xdf\x01\n" +
@@ -2572,30 +2582,31 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	16, // 29: segue.Manifest.contents:type_name -> segue.ShardContents
 	38, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
 	17, // 31: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	8,  // 32: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 33: segue.NameHistory.header:type_name -> segue.RecordHeader
-	21, // 34: segue.NameHistory.releases:type_name -> segue.NameRelease
-	8,  // 35: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 36: segue.CallHistory.header:type_name -> segue.RecordHeader
-	27, // 37: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 38: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	39, // 39: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	40, // 40: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	26, // 41: segue.Role.grants:type_name -> segue.Grant
-	1,  // 42: segue.LogOwners.header:type_name -> segue.RecordHeader
-	41, // 43: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 44: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	19, // 45: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	7,  // 46: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
-	16, // 47: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	24, // 48: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	25, // 49: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	29, // 50: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	10, // 32: segue.Manifest.sealed_shard:type_name -> segue.Shard
+	8,  // 33: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 34: segue.NameHistory.header:type_name -> segue.RecordHeader
+	21, // 35: segue.NameHistory.releases:type_name -> segue.NameRelease
+	8,  // 36: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 37: segue.CallHistory.header:type_name -> segue.RecordHeader
+	27, // 38: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 39: segue.AccessRecord.header:type_name -> segue.RecordHeader
+	39, // 40: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	40, // 41: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	26, // 42: segue.Role.grants:type_name -> segue.Grant
+	1,  // 43: segue.LogOwners.header:type_name -> segue.RecordHeader
+	41, // 44: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 45: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	19, // 46: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 47: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	16, // 48: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	24, // 49: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	25, // 50: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	29, // 51: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }

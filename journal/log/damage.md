@@ -107,3 +107,9 @@ reports that the two have diverged, and how to keep either. It copies each recor
 
 If the cluster record is lost while no coordinator leads, restore its last version, or copy `shadows/cluster` to `cluster`.
 Copy it only if `seguectl inspect` shows the same epoch in it as in `directory`: fe14de3 updated no shadow.
+
+## The ranges of split parents
+
+A leader died during the creation of a snapshot, and the shards then split repeatedly. Their ranges could no longer be derived from the IDs, so `repair` had no remedy and the files stayed.
+A split now stores the parent's range in its sealed manifest. For a split by an earlier release, the remedy names the snapshot to drop.
+`verify` had dropped only the listed snapshots before it looked for old files, so any such interruption failed it. It now also drops those of an earlier term, as an operator would.

@@ -33,6 +33,12 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 	if !hasRanges && records.Collection != nil {
 		r.Remedy = "none: its shards have split since, and their ranges are unknown. Restore the directory from the " +
 			"bucket's version history or a backup. Its files are kept"
+		if damage.SnapshotName != "" {
+			r.Remedy += fmt.Sprintf(
+				". If its creation has failed, run `seguectl snapshot drop %s`",
+				damage.SnapshotName,
+			)
+		}
 		return r
 	}
 	// The shards of a snapshot are from one version of the record, so they are disjoint.

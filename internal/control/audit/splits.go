@@ -11,8 +11,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-// splitHistory recovers the ranges of split parents, which neither the record nor their manifests store. The first n
-// shards have the IDs below n and equal ranges. Each split halves a range, and gives the halves the next two IDs.
+// splitHistory recovers the ranges of the parents that an earlier release has split, which no record stores. The
+// first n shards have the IDs below n and equal ranges.
+// Each split halves a range, and gives the halves the next two IDs.
 type splitHistory struct {
 	records catalog.CollectionRecords
 	// shards has the current and the earlier shards whose IDs are known.
@@ -28,7 +29,11 @@ func recoverShards(records catalog.CollectionRecords, shardIDs []uint32) (shards
 		clear(history.shards)
 	}
 	for _, shardID := range shardIDs {
-		shard := cmp.Or(schema.FindShard(records.Collection, shardID), history.shards[shardID])
+		shard := cmp.Or(
+			schema.FindShard(records.Collection, shardID),
+			records.Manifests[shardID].GetSealedShard(),
+			history.shards[shardID],
+		)
 		if shard == nil {
 			return nil, false
 		}

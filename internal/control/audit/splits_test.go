@@ -65,3 +65,14 @@ func TestRecoveredShardIsRightOrUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestSealedShardIsRecoveredWithoutSegments(t *testing.T) {
+	for seed := range uint64(100) {
+		records, shards := splitRandomly(rand.New(rand.NewPCG(seed, 0)), 0)
+		for _, expected := range shards {
+			records.Manifests[expected.GetId()].SealedShard = expected
+			recovered, isKnown := recoverShards(records, []uint32{expected.GetId()})
+			require.True(t, isKnown && proto.Equal(expected, recovered[0]), "seed %d, shard %d", seed, expected.GetId())
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -74,5 +75,26 @@ func TestUnlistedSnapshotFromBeforeASplitIsRecovered(t *testing.T) {
 		names := slices.Collect(maps.Keys(c.mirror.GetDirectory().GetSnapshots()))
 		require.Len(t, names, 1)
 		c.requireExpectedRows(c.restoreSnapshot(names[0], "restored", expected))
+	})
+}
+
+func TestEverySplitParentKeepsItsRange(t *testing.T) {
+	config := newTestConfig()
+	config.SplitRows = 500
+	runWithCluster(t, config, func(t *testing.T, c *testCluster) {
+		creation, err := c.mirror.BeginCreation(t.Context())
+		require.NoError(t, err)
+		root := &seguepb.Shard{Range: &seguepb.HashRange{End: schema.HashSpace}}
+		record := &seguepb.CollectionRecord{Shards: []*seguepb.Shard{root}}
+		require.NoError(t, creation.Commit(t.Context(), "c", record, map[uint32]*seguepb.ShardContents{0: {}}))
+		creation.End(t.Context())
+		c.change(func() { c.expected[1] = map[uint64]uint64{} })
+		c.insertAndFlush(1, 0, 300)
+		// The snapshot keeps the parent's manifest.
+		c.createSnapshot("backup", "c")
+		c.insertAndFlush(1, 0, 600)
+		time.Sleep(settleDelay)
+		require.True(t, proto.Equal(root, c.mirror.GetManifest(1, 0).GetSealedShard()))
+		require.Nil(t, c.mirror.GetManifest(1, 1).GetSealedShard())
 	})
 }

@@ -67,7 +67,7 @@ func (m *Manager) splitShard(collection *collectionState, shardID uint32) error 
 		return nil
 	}
 	err = m.cluster.UpdateManifest(ctx, collection.ID, parent.GetId(), func(manifest *seguepb.Manifest) error {
-		manifest.Sealed = true
+		manifest.Sealed, manifest.SealedShard = true, parent
 		return nil
 	})
 	if err != nil {
