@@ -26,7 +26,9 @@ A change swaps the record, then raises the epoch in the directory, and then runs
 | A resend crosses the change | Its ID hashes what the client sent, without hidden columns and padding |
 | A search iterator with the output `*` crosses it | Padding adds nothing to a fingerprint. The first version expired the iterator, which Node takes for its end |
 
-`segue-dev verify --features` compares two collections with a model while it changes their schemas under faults, with partial upserts through every proxy.
+`segue-dev verify --features` compares two collections with a model while it changes their schemas under faults, with partial upserts through every proxy. It detects wrong
+padding and wrong merges. It did not detect a build without the first two rules in five seeds: after the barrier a proxy also learns of the change from the read index, which leaves
+a window of milliseconds. Unit tests of `wal`, `query`, `writepath` and `coordinator` force those interleavings.
 
 ## Expiry
 

@@ -228,19 +228,12 @@ var defects = []defect{
 		expectedMessage: "keyed resend",
 	},
 	{
-		name: "outdated-schema-is-accepted", path: "internal/storage/wal/admission.go",
-		original:    "case !t.server.directory.acceptsSchemaEpoch(request):",
-		replacement: "case false:",
-		nextChange: &defect{
-			path:        "internal/role/query/schema.go",
-			original:    "epoch > requestedEpoch && !request.GetStrong() {",
-			replacement: "epoch > requestedEpoch {",
-		},
+		name: "partial-upsert-resets-added-fields", path: "internal/protocol/milvusapi/partial_upsert.go",
+		original:        "case isStored:",
+		replacement:     "case isStored && !schema.IsAdded(field):",
 		expectedRules:   []history.Rule{history.RuleRowContent},
 		expectedMessage: "modeled_",
 		needsFeatures:   true,
-		faults:          []string{"partition", "pause"},
-		faultRoles:      []string{"proxy"},
 	},
 	{
 		name: "padding-omits-default", path: "internal/model/schema/padding.go",

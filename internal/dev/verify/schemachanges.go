@@ -33,6 +33,7 @@ const (
 	addedFieldDefault   = -1
 	defaultPartition    = "_default"
 	namedPartition      = "named"
+	addFieldStepName    = "add a field"
 	longTTLSeconds      = "86400"
 	maxModeledWriteRows = 32
 )
@@ -159,7 +160,7 @@ func (w *workload) newPartialUpsertStep(c *modeledCollection, slots []history.Ro
 func (c *modeledCollection) newAddFieldStep() modelStep {
 	name := formatAddedField(c.addedFieldCount)
 	send := func(ctx context.Context, sender *client) error { return sender.addField(ctx, c.name, name) }
-	return modelStep{"add " + name, send, func() { c.addedFieldCount++ }}
+	return modelStep{addFieldStepName, send, func() { c.addedFieldCount++ }}
 }
 
 // listPartitionSteps replaces namedPartition by an empty one.
@@ -222,12 +223,41 @@ func (w *workload) changeModeledCollection(ctx context.Context, random *rand.Ran
 	slots := listSlots(firstSlot, firstSlot+1+random.Int64N(maxModeledWriteRows))
 	c.pendingSteps = w.drawSteps(random, c, slots)
 	stopRewrites := w.startRewrites(ctx, random, c.table, slots)
+	if c.pendingSteps[0].name == addFieldStepName {
+		c.pendingSteps = []modelStep{overlapSteps(c.pendingSteps[0], c.pendingSteps[1])}
+	}
 	err := w.sendPendingSteps(ctx, c)
 	stopRewrites()
 	if err != nil {
 		return err
 	}
 	return w.compareWithModel(ctx, c)
+}
+
+// overlapSteps also attempts write while change is in progress, when only some proxies have the new schema. It does not
+// repeat a write that has succeeded, which would hide the loss of its values.
+func overlapSteps(change, write modelStep) modelStep {
+	const attemptInterval = 2 * time.Millisecond
+	isWritten := false
+	send := func(ctx context.Context, sender *client) error {
+		changing, endChange := context.WithCancel(ctx)
+		var group sync.WaitGroup
+		group.Go(func() {
+			for !isWritten && syncutil.Sleep(changing, attemptInterval) {
+				isWritten = write.send(ctx, sender) == nil
+			}
+		})
+		err := change.send(ctx, sender)
+		endChange()
+		if group.Wait(); err != nil || isWritten {
+			return err
+		}
+		return write.send(ctx, sender)
+	}
+	return modelStep{change.name + " and " + write.name, send, func() {
+		change.applyToModel()
+		write.applyToModel()
+	}}
 }
 
 // startRewrites calls rewriteSlots through each endpoint until stop, and once more after it.
@@ -238,7 +268,7 @@ func (w *workload) startRewrites(ctx context.Context, random *rand.Rand, t table
 	var group sync.WaitGroup
 	for index := range w.client.connections {
 		// Without calls, a proxy does not learn of a change from a refusal.
-		interval := drawElement(random, 20*time.Millisecond, 100*time.Millisecond, time.Minute)
+		interval := drawElement(random, time.Millisecond, 20*time.Millisecond, time.Minute)
 		group.Go(func() {
 			for isRunning := true; isRunning; {
 				isRunning = syncutil.Sleep(pacing, interval)
