@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -120,7 +122,12 @@ func startKubernetes(t *testing.T) *kubernetesTest {
 	k.ctx, cancel = context.WithCancel(k.ctx)
 	go func() {
 		defer cancel()
-		result <- kubelet.runPods(kubeletContext)
+		err := kubelet.runPods(kubeletContext)
+		// The end of the test also kills the API server, which can reset a request in progress.
+		if kubeletContext.Err() != nil && errors.Is(err, syscall.ECONNRESET) {
+			err = nil
+		}
+		result <- err
 	}()
 	t.Cleanup(func() {
 		_ = listener.Close()
