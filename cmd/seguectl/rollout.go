@@ -112,8 +112,9 @@ func newRunCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		options.FinalGeneration = options.Generation
 		if options.Until == rollout.StageFinalized || options.Until == rollout.StageConverted {
-			if err := confirmAction(command, finalizationWarning, isConfirmed); err != nil {
+			if err := confirmAction(command, formatFinalizationWarning(options.Generation), isConfirmed); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
@@ -95,7 +96,7 @@ func newFinalizeCommand(connection *connectionFlags) *cobra.Command {
 					fmt.Fprintf(output, "Nothing blocks finalization. The gate is still %s.\n", cluster.GetGate())
 					return nil
 				}
-				if err := confirmAction(command, finalizationWarning, confirmed); err != nil {
+				if err := confirmAction(command, formatFinalizationWarning(generation), confirmed); err != nil {
 					return err
 				}
 				if cluster, err = client.FinalizeUpgradeTo(ctx, generation, false); err == nil {
@@ -109,15 +110,22 @@ func newFinalizeCommand(connection *connectionFlags) *cobra.Command {
 			},
 		),
 	}
-	command.Flags().Uint32Var(&generation, "to", 0, "the generation to write (default: the highest of any node)")
+	command.Flags().
+		Uint32Var(&generation, "to", 0, "the generation to write (default: 2); generation 3 has no downgrade")
 	addSkipRehearsalFlag(command, &skipsRehearsal)
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only check what would block finalization")
 	command.Flags().BoolVar(&confirmed, "yes", false, "do not ask for confirmation")
 	return command
 }
 
-const finalizationWarning = "After the next write, old binaries refuse to start and rollback is impossible: " +
-	"only a downgrade, which rewrites all data, leads back."
+// formatFinalizationWarning accepts the value of --to, which is 0 if it is absent.
+func formatFinalizationWarning(generation uint32) string {
+	const warning = "After the next write, old binaries refuse to start and rollback is impossible: "
+	if generation > gate.MaxDefaultTarget {
+		return warning + fmt.Sprintf("generation %d has no downgrade.", generation)
+	}
+	return warning + "only a downgrade, which rewrites all data, leads back."
+}
 
 // confirmAction prints warning, and reads "yes" from standard input unless isConfirmed is set.
 func confirmAction(command *cobra.Command, warning string, isConfirmed bool) error {

@@ -29,3 +29,8 @@ Version 2 for every record after the commit was rejected: it needs the gate in e
 The search for unconverted files compared every object's version with the generation's, and reported these records as old. The first `verify` on generation 3 found that.
 
 A leader of an earlier release refuses a new field type without naming a remedy, so the proxy checks the gate before it calls the leader.
+
+## Generation 3 must be named
+
+`finalize` first selected the highest generation of any node. An operator who repeated the steps of 5ea03d12 would have lost the downgrade without asking for it, which a review found.
+Without `--to`, a finalization now stops at generation 2.

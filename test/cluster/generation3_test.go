@@ -52,7 +52,7 @@ func (r *releaseTest) requireFeaturesRefused(generation uint32) {
 	require.Len(r.t, reasons, featureCount)
 	for _, reason := range reasons {
 		require.Contains(r.t, reason, fmt.Sprint("the cluster writes generation ", generation))
-		require.Contains(r.t, reason, "run `seguectl upgrade finalize`")
+		require.Contains(r.t, reason, "run `seguectl upgrade finalize --to 3`")
 	}
 }
 
@@ -127,4 +127,26 @@ func TestFirstUseOfAFeatureCommitsGeneration3WithoutARewrite(t *testing.T) {
 		require.Error(t, err)
 		require.Contains(t, output, "committed to generation 3, and only generation 2 has a downgrade")
 	}
+}
+
+func TestOnlyAFinalizationThatNamesGeneration3EndsTheDowngrade(t *testing.T) {
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.Generation = localcluster.LatestGeneration
+	config.ServerFlags = map[string][]string{
+		localcluster.AllRoles: {"--initial-generation=1"}, localcluster.RoleCoordinator: {"--gc-grace-period=-1s"},
+	}
+	r := &releaseTest{testCluster: startCluster(t, config)}
+	items := r.createCollection("items", 1)
+	r.collections = append(r.collections, items)
+	for range 2 {
+		require.Contains(t, r.runSeguectl("upgrade", "finalize", "--yes", "--skip-rehearsal"), "only a downgrade")
+		items.writeRows(10)
+	}
+	r.requireFeaturesRefused(localcluster.NewGeneration)
+	r.runSeguectl("downgrade", "--to=1", "--yes")
+	output := r.runSeguectl("upgrade", "finalize", "--to=3", "--yes", "--skip-rehearsal")
+	require.Contains(t, output, "generation 3 has no downgrade")
+	require.Empty(t, r.useFeatures())
+	items.checkRows()
 }

@@ -19,6 +19,10 @@ const DowngradingState = "downgrading"
 // features that no conversion removes.
 const DowngradeTarget format.Generation = 1
 
+// MaxDefaultTarget is the highest generation that a finalization selects by itself. No downgrade leads back from a later
+// one, so the operator must name it.
+const MaxDefaultTarget = DowngradeTarget + 1
+
 // IsDowngrading reports whether the cluster writes an older generation than it may have stored.
 func IsDowngrading(gate *seguepb.Gate) bool {
 	return gate.GetState() == Proposed && gate.GetTargetGeneration() > downgradeOffset

@@ -163,7 +163,7 @@ func (k *Keeper) RequireGeneration(ctx context.Context, generation format.Genera
 	})
 	if err == nil && GetWriteGeneration(stored) < generation {
 		return fmt.Errorf("%w: the cluster writes generation %d; upgrade every node to generation %d, "+
-			"and run `seguectl upgrade finalize`", ErrNotFinalized, GetWriteGeneration(stored), generation)
+			"and run `seguectl upgrade finalize --to %[3]d`", ErrNotFinalized, GetWriteGeneration(stored), generation)
 	}
 	return err
 }

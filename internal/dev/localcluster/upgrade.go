@@ -70,7 +70,8 @@ func (c *Cluster) runRollout(
 	}
 	defer client.Close()
 	return run(ctx, client, platform, rollout.Options{
-		Generation: generation, Until: cmp.Or(options.Until, StageConverted), OneAtATime: options.OneAtATime,
+		FinalGeneration: generation,
+		Generation:      generation, Until: cmp.Or(options.Until, StageConverted), OneAtATime: options.OneAtATime,
 		PollInterval: pollInterval, OnStage: options.OnStage, OnProgress: options.OnProgress,
 	})
 }

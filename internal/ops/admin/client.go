@@ -188,7 +188,8 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, dryRun bool) (*seguepb.Clu
 	return c.FinalizeUpgradeTo(ctx, 0, dryRun)
 }
 
-// FinalizeUpgradeTo is FinalizeUpgrade for generation. 0 selects the highest generation of any node.
+// FinalizeUpgradeTo is FinalizeUpgrade for generation. 0 selects the highest generation of any node, up to
+// gate.MaxDefaultTarget.
 func (c *Client) FinalizeUpgradeTo(
 	ctx context.Context,
 	generation uint32,

@@ -215,8 +215,10 @@ func TestPlanUpgradeFollowsTheStages(t *testing.T) {
 	require.Equal(t, []bool{true, true, false}, listDone())
 	require.Contains(t, PlanUpgrade(cluster)[2].Blockers[0], "paused")
 	cluster.Storage.Converted = true
-	require.Equal(t, []bool{false, false, false}, listDone(), "the next upgrade leads to generation 3")
-	node.Registration.Generation, cluster.WriteGeneration = 3, 3
+	require.Equal(t, []bool{false, true, true}, listDone(), "the binaries of generation 3 need no finalization")
+	node.Registration.Generation = 3
+	require.Equal(t, []bool{true, true, true}, listDone())
+	cluster.WriteGeneration = 3
 	require.Equal(t, []bool{true, true, true}, listDone())
 }
 

@@ -36,10 +36,11 @@ func FindNewestGeneration(cluster *seguepb.ClusterStatus) format.Generation {
 	return max(target, slices.Max(slices.Collect(maps.Keys(format.Generations))))
 }
 
-// PlanUpgrade returns the steps, in order, that lead to FindNewestGeneration.
+// PlanUpgrade returns the steps, in order, that lead to the binaries of FindNewestGeneration, and to a finalization
+// without a target.
 func PlanUpgrade(cluster *seguepb.ClusterStatus) []Step {
 	target := FindNewestGeneration(cluster)
-	finalized := cluster.GetWriteGeneration() >= target || cluster.GetGate() == "armed"
+	finalized := cluster.GetWriteGeneration() >= min(target, gate.MaxDefaultTarget) || cluster.GetGate() == "armed"
 	finalize := Step{Name: "finalize", Done: finalized, Blockers: []string{},
 		Action: "run `seguectl upgrade finalize`; rollback is impossible after the next write"}
 	if !finalized {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/gate"
 )
 
 func (r *rollout) reopenGate(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
@@ -23,14 +24,24 @@ func (r *rollout) reopenGate(ctx context.Context, nodes []Node, status *seguepb.
 	return "the gate is " + status.GetGate(), nil
 }
 
+// getWriteGeneration returns the generation that the cluster writes after the finalization.
+func (r *rollout) getWriteGeneration() uint32 {
+	return min(r.options.Generation, max(r.options.FinalGeneration, gate.MaxDefaultTarget))
+}
+
 func (r *rollout) finalizeGate(ctx context.Context, _ []Node, status *seguepb.ClusterStatus) (string, error) {
-	if status.GetWriteGeneration() >= r.options.Generation {
+	if status.GetWriteGeneration() >= r.getWriteGeneration() {
 		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	// A leader of d58eb88 refuses any target.
+	var target uint32
+	if r.getWriteGeneration() > gate.MaxDefaultTarget {
+		target = r.getWriteGeneration()
+	}
 	// A refusal ends when the registration of a killed node expires, or its replicas are loaded again.
-	if _, err := r.client.FinalizeUpgrade(ctx, false); err != nil {
+	if _, err := r.client.FinalizeUpgradeTo(ctx, target, false); err != nil {
 		return "finalize: " + err.Error(), nil
 	}
 	return "", nil
@@ -41,7 +52,7 @@ func (r *rollout) checkConverted(_ context.Context, _ []Node, status *seguepb.Cl
 	switch {
 	case status == nil:
 		return noCoordinator, nil
-	case storage.GetConverted() && (status.GetWriteGeneration() >= r.options.Generation || status.GetGate() == "armed"):
+	case storage.GetConverted() && (status.GetWriteGeneration() >= r.getWriteGeneration() || status.GetGate() == "armed"):
 		return "", nil
 	case status.GetGate() == "open":
 		return "", errors.New("the gate is open again: an old node started, or the upgrade was cancelled")

@@ -50,7 +50,7 @@ type Client interface {
 	GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error)
 	RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
-	FinalizeUpgrade(ctx context.Context, dryRun bool) (*seguepb.ClusterStatus, error)
+	FinalizeUpgradeTo(ctx context.Context, generation uint32, dryRun bool) (*seguepb.ClusterStatus, error)
 	CancelUpgrade(ctx context.Context) (*seguepb.ClusterStatus, error)
 	SetConversionPaused(ctx context.Context, paused bool) (*seguepb.ClusterStatus, error)
 }
@@ -59,6 +59,8 @@ type Client interface {
 type Options struct {
 	// Generation is the generation of the target's binaries.
 	Generation uint32
+	// FinalGeneration permits the finalization of a generation above gate.MaxDefaultTarget.
+	FinalGeneration uint32
 	// Until is StageRestarted, StageFinalized or StageConverted. Rollback ignores it.
 	Until Stage
 	// OneAtATime drains the next node only when the previous one is ready.
@@ -114,7 +116,7 @@ func Upgrade(ctx context.Context, client Client, platform Platform, options Opti
 		return err
 	}
 	if options.BeforeFinalize != nil {
-		if err := options.BeforeFinalize(ctx, options.Generation); err != nil {
+		if err := options.BeforeFinalize(ctx, r.getWriteGeneration()); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,7 @@ func (c *fakeCluster) CancelDrain(_ context.Context, ids []string) (*seguepb.Clu
 	return nil, nil
 }
 
-func (c *fakeCluster) FinalizeUpgrade(context.Context, bool) (*seguepb.ClusterStatus, error) {
+func (c *fakeCluster) FinalizeUpgradeTo(context.Context, uint32, bool) (*seguepb.ClusterStatus, error) {
 	c.status.Gate, c.status.WriteGeneration = "committed", 2
 	c.lowerRecall()
 	return nil, nil

@@ -20,7 +20,7 @@ import (
 // maxShardBlockers bounds the shards that a refusal names. It names every node.
 const maxShardBlockers = 10
 
-// findTargetGenerationLocked returns the generation that a finalization leads to, or 0 if there is none.
+// findTargetGenerationLocked returns the generation that a finalization without a target leads to, or 0 if there is none.
 func (s *scheduler) findTargetGenerationLocked() format.Generation {
 	current := s.cluster.GetGate()
 	if gate.IsPending(current) {
@@ -28,13 +28,13 @@ func (s *scheduler) findTargetGenerationLocked() format.Generation {
 	}
 	target := gate.GetMinReaderGeneration(current)
 	for _, node := range s.listMembersLocked() {
-		target = max(target, node.registration.GetGeneration())
+		target = max(target, min(node.registration.GetGeneration(), gate.MaxDefaultTarget))
 	}
 	if target > gate.GetMinReaderGeneration(current) {
 		return target
 	}
 	// A finalization that is repeated after its commit must succeed.
-	if _, known := format.Generations[target+1]; known && current.GetState() != gate.Committed {
+	if target < gate.MaxDefaultTarget && current.GetState() != gate.Committed {
 		return target + 1
 	}
 	return 0

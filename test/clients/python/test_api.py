@@ -265,7 +265,7 @@ def test_compaction_completes_and_drops_deleted_rows(
 
 
 def test_schema_changes_need_generation_3(client: MilvusClient, name: str) -> None:
-    remedy = "run `seguectl upgrade finalize`"
+    remedy = "run `seguectl upgrade finalize --to 3`"
     with pytest.raises(MilvusException, match=remedy):
         client.create_collection(name, 2, properties={"collection.ttl.seconds": 60})
     client.create_collection(name, 2)
