@@ -468,8 +468,13 @@ type Directory struct {
 	// Collection IDs are never reused.
 	LastCollectionId uint64               `protobuf:"varint,5,opt,name=last_collection_id,json=lastCollectionId,proto3" json:"last_collection_id,omitempty"`
 	Snapshots        map[string]*Snapshot `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By collection ID: the lowest Schema.epoch with which an append may be built. The record is swapped first.
+	SchemaEpochs map[uint64]uint64 `protobuf:"bytes,7,rep,name=schema_epochs,json=schemaEpochs,proto3" json:"schema_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The databases besides "default". The name of a collection or an alias in one starts with its name and a period.
+	Databases      map[string]*Database `protobuf:"bytes,30,rep,name=databases,proto3" json:"databases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LastDatabaseId uint64               `protobuf:"varint,31,opt,name=last_database_id,json=lastDatabaseId,proto3" json:"last_database_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -544,6 +549,89 @@ func (x *Directory) GetSnapshots() map[string]*Snapshot {
 	return nil
 }
 
+func (x *Directory) GetSchemaEpochs() map[uint64]uint64 {
+	if x != nil {
+		return x.SchemaEpochs
+	}
+	return nil
+}
+
+func (x *Directory) GetDatabases() map[string]*Database {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+func (x *Directory) GetLastDatabaseId() uint64 {
+	if x != nil {
+		return x.LastDatabaseId
+	}
+	return 0
+}
+
+type Database struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never reused. That of "default" is 1.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// As clients set them.
+	Properties    map[string]string `protobuf:"bytes,3,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Database) Reset() {
+	*x = Database{}
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Database) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Database) ProtoMessage() {}
+
+func (x *Database) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Database.ProtoReflect.Descriptor instead.
+func (*Database) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Database) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Database) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Database) GetProperties() map[string]string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
 type CollectionRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -557,13 +645,15 @@ type CollectionRecord struct {
 	// Settings of the client protocol that storage does not interpret.
 	Attributes    map[string][]byte `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	CreatedUnixMs int64             `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// Absent until a partition is dropped or a TTL is set.
+	RowRemoval    *RowRemoval `protobuf:"bytes,21,opt,name=row_removal,json=rowRemoval,proto3" json:"row_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionRecord) Reset() {
 	*x = CollectionRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +665,7 @@ func (x *CollectionRecord) String() string {
 func (*CollectionRecord) ProtoMessage() {}
 
 func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[6]
+	mi := &file_seguepb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +678,7 @@ func (x *CollectionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRecord.ProtoReflect.Descriptor instead.
 func (*CollectionRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectionRecord) GetHeader() *RecordHeader {
@@ -647,6 +737,78 @@ func (x *CollectionRecord) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *CollectionRecord) GetRowRemoval() *RowRemoval {
+	if x != nil {
+		return x.RowRemoval
+	}
+	return nil
+}
+
+// Rows of dropped partitions and expired rows are removed without tombstones. Replicas treat them as deleted, and
+// rewrites omit them.
+type RowRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases whenever more rows may be removed.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A row with a lower write time is removed. It never decreases.
+	CutoffUnixMs int64 `protobuf:"varint,2,opt,name=cutoff_unix_ms,json=cutoffUnixMs,proto3" json:"cutoff_unix_ms,omitempty"`
+	// The time from which the cutoff follows. It advances at about the rate of the leader's monotonic clock, at most.
+	ClockUnixMs   int64 `protobuf:"varint,3,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowRemoval) Reset() {
+	*x = RowRemoval{}
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowRemoval) ProtoMessage() {}
+
+func (x *RowRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowRemoval.ProtoReflect.Descriptor instead.
+func (*RowRemoval) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RowRemoval) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RowRemoval) GetCutoffUnixMs() int64 {
+	if x != nil {
+		return x.CutoffUnixMs
+	}
+	return 0
+}
+
+func (x *RowRemoval) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the collection and never reused.
@@ -659,7 +821,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +833,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[7]
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +846,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -724,7 +886,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +898,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[8]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +911,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileReference) GetKey() string {
@@ -807,7 +969,7 @@ type CodebookReference struct {
 
 func (x *CodebookReference) Reset() {
 	*x = CodebookReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +981,7 @@ func (x *CodebookReference) String() string {
 func (*CodebookReference) ProtoMessage() {}
 
 func (x *CodebookReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +994,7 @@ func (x *CodebookReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookReference.ProtoReflect.Descriptor instead.
 func (*CodebookReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CodebookReference) GetId() uint64 {
@@ -907,7 +1069,7 @@ type IndexReference struct {
 
 func (x *IndexReference) Reset() {
 	*x = IndexReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1081,7 @@ func (x *IndexReference) String() string {
 func (*IndexReference) ProtoMessage() {}
 
 func (x *IndexReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1094,7 @@ func (x *IndexReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReference.ProtoReflect.Descriptor instead.
 func (*IndexReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexReference) GetFieldId() uint32 {
@@ -994,13 +1156,17 @@ type Segment struct {
 	// Segments of one sorted run share this ID. Those with the same range hold disjoint list ranges.
 	RunId         string `protobuf:"bytes,7,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The RowRemoval.revision of its task, or 1 less if that is a flush which has kept a removed row.
+	RemovalRevision uint64 `protobuf:"varint,9,opt,name=removal_revision,json=removalRevision,proto3" json:"removal_revision,omitempty"`
+	// How many of the schema's added fields the files have. A repair needs it to write the same bytes again.
+	AddedFieldCount uint32 `protobuf:"varint,10,opt,name=added_field_count,json=addedFieldCount,proto3" json:"added_field_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1178,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1191,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Segment) GetId() string {
@@ -1084,6 +1250,20 @@ func (x *Segment) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Segment) GetRemovalRevision() uint64 {
+	if x != nil {
+		return x.RemovalRevision
+	}
+	return 0
+}
+
+func (x *Segment) GetAddedFieldCount() uint32 {
+	if x != nil {
+		return x.AddedFieldCount
+	}
+	return 0
+}
+
 type TombstoneFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileReference         `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1096,7 +1276,7 @@ type TombstoneFile struct {
 
 func (x *TombstoneFile) Reset() {
 	*x = TombstoneFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1288,7 @@ func (x *TombstoneFile) String() string {
 func (*TombstoneFile) ProtoMessage() {}
 
 func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1301,7 @@ func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneFile.ProtoReflect.Descriptor instead.
 func (*TombstoneFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TombstoneFile) GetFile() *FileReference {
@@ -1157,7 +1337,7 @@ type ShardContents struct {
 
 func (x *ShardContents) Reset() {
 	*x = ShardContents{}
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1349,7 @@ func (x *ShardContents) String() string {
 func (*ShardContents) ProtoMessage() {}
 
 func (x *ShardContents) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1362,7 @@ func (x *ShardContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardContents.ProtoReflect.Descriptor instead.
 func (*ShardContents) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardContents) GetSegments() []*Segment {
@@ -1218,7 +1398,7 @@ type RetiredFile struct {
 
 func (x *RetiredFile) Reset() {
 	*x = RetiredFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1410,7 @@ func (x *RetiredFile) String() string {
 func (*RetiredFile) ProtoMessage() {}
 
 func (x *RetiredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1423,7 @@ func (x *RetiredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredFile.ProtoReflect.Descriptor instead.
 func (*RetiredFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetiredFile) GetKey() string {
@@ -1278,13 +1458,15 @@ type Manifest struct {
 	Sealed bool `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Rows of every flush so far, which measures turnover. A split divides it between the children.
 	FlushedRowCount uint64 `protobuf:"varint,20,opt,name=flushed_row_count,json=flushedRowCount,proto3" json:"flushed_row_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with sealed, since the collection's record then loses the shard. Earlier releases keep it, and do not set it.
+	SealedShard   *Shard `protobuf:"bytes,30,opt,name=sealed_shard,json=sealedShard,proto3" json:"sealed_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1478,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1491,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Manifest) GetHeader() *RecordHeader {
@@ -1354,6 +1536,13 @@ func (x *Manifest) GetFlushedRowCount() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetSealedShard() *Shard {
+	if x != nil {
+		return x.SealedShard
+	}
+	return nil
+}
+
 type Snapshot struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1369,7 +1558,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1570,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1583,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1450,7 +1639,7 @@ type NameHistory struct {
 
 func (x *NameHistory) Reset() {
 	*x = NameHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1651,7 @@ func (x *NameHistory) String() string {
 func (*NameHistory) ProtoMessage() {}
 
 func (x *NameHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1664,7 @@ func (x *NameHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameHistory.ProtoReflect.Descriptor instead.
 func (*NameHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameHistory) GetHeader() *RecordHeader {
@@ -1504,7 +1693,7 @@ type NameRelease struct {
 
 func (x *NameRelease) Reset() {
 	*x = NameRelease{}
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1705,7 @@ func (x *NameRelease) String() string {
 func (*NameRelease) ProtoMessage() {}
 
 func (x *NameRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1718,7 @@ func (x *NameRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRelease.ProtoReflect.Descriptor instead.
 func (*NameRelease) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NameRelease) GetName() string {
@@ -1557,7 +1746,7 @@ type CallHistory struct {
 
 func (x *CallHistory) Reset() {
 	*x = CallHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1758,7 @@ func (x *CallHistory) String() string {
 func (*CallHistory) ProtoMessage() {}
 
 func (x *CallHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1771,7 @@ func (x *CallHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallHistory.ProtoReflect.Descriptor instead.
 func (*CallHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallHistory) GetHeader() *RecordHeader {
@@ -1611,7 +1800,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1812,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1825,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccessRecord) GetHeader() *RecordHeader {
@@ -1671,7 +1860,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1872,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1885,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *User) GetPasswordHash() []byte {
@@ -1722,7 +1911,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1923,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1936,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Role) GetGrants() []*Grant {
@@ -1761,15 +1950,17 @@ type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Milvus name of a privilege or of a built-in group.
 	Privilege string `protobuf:"bytes,1,opt,name=privilege,proto3" json:"privilege,omitempty"`
-	// A collection's own name, or "*".
-	Collection    string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	// A collection's own name within its database, or "*".
+	Collection string `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	// A name, "*", or empty for "default".
+	Database      string `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1972,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1985,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetPrivilege() string {
@@ -1807,6 +1998,13 @@ func (x *Grant) GetPrivilege() string {
 func (x *Grant) GetCollection() string {
 	if x != nil {
 		return x.Collection
+	}
+	return ""
+}
+
+func (x *Grant) GetDatabase() string {
+	if x != nil {
+		return x.Database
 	}
 	return ""
 }
@@ -1830,7 +2028,7 @@ type RecordedCall struct {
 
 func (x *RecordedCall) Reset() {
 	*x = RecordedCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2040,7 @@ func (x *RecordedCall) String() string {
 func (*RecordedCall) ProtoMessage() {}
 
 func (x *RecordedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2053,7 @@ func (x *RecordedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
 func (*RecordedCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordedCall) GetId() uint64 {
@@ -1912,7 +2110,7 @@ type LogOwners struct {
 
 func (x *LogOwners) Reset() {
 	*x = LogOwners{}
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2122,7 @@ func (x *LogOwners) String() string {
 func (*LogOwners) ProtoMessage() {}
 
 func (x *LogOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2135,7 @@ func (x *LogOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
 func (*LogOwners) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogOwners) GetHeader() *RecordHeader {
@@ -1965,7 +2163,7 @@ type LogOwner struct {
 
 func (x *LogOwner) Reset() {
 	*x = LogOwner{}
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2175,7 @@ func (x *LogOwner) String() string {
 func (*LogOwner) ProtoMessage() {}
 
 func (x *LogOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2188,7 @@ func (x *LogOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
 func (*LogOwner) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogOwner) GetNodeId() string {
@@ -2018,7 +2216,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2228,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2241,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -2097,14 +2295,17 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrejected_by\x18\x03 \x01(\tR\n" +
 	"rejectedBy\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xa4\x04\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\xe6\x06\n" +
 	"\tDirectory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12C\n" +
 	"\vcollections\x18\x02 \x03(\v2!.segue.Directory.CollectionsEntryR\vcollections\x127\n" +
 	"\aaliases\x18\x03 \x03(\v2\x1d.segue.Directory.AliasesEntryR\aaliases\x124\n" +
 	"\x16dropped_collection_ids\x18\x04 \x03(\x04R\x14droppedCollectionIds\x12,\n" +
 	"\x12last_collection_id\x18\x05 \x01(\x04R\x10lastCollectionId\x12=\n" +
-	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x1a>\n" +
+	"\tsnapshots\x18\x06 \x03(\v2\x1f.segue.Directory.SnapshotsEntryR\tsnapshots\x12G\n" +
+	"\rschema_epochs\x18\a \x03(\v2\".segue.Directory.SchemaEpochsEntryR\fschemaEpochs\x12=\n" +
+	"\tdatabases\x18\x1e \x03(\v2\x1f.segue.Directory.DatabasesEntryR\tdatabases\x12(\n" +
+	"\x10last_database_id\x18\x1f \x01(\x04R\x0elastDatabaseId\x1a>\n" +
 	"\x10CollectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
@@ -2113,7 +2314,22 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\"\xa9\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.SnapshotR\x05value:\x028\x01\x1a?\n" +
+	"\x11SchemaEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aM\n" +
+	"\x0eDatabasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\bDatabase\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12?\n" +
+	"\n" +
+	"properties\x18\x03 \x03(\v2\x1f.segue.Database.PropertiesEntryR\n" +
+	"properties\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x03\n" +
 	"\x10CollectionRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
@@ -2124,10 +2340,17 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\a \x03(\v2'.segue.CollectionRecord.AttributesEntryR\n" +
 	"attributes\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x1a=\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x122\n" +
+	"\vrow_removal\x18\x15 \x01(\v2\x11.segue.RowRemovalR\n" +
+	"rowRemoval\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"r\n" +
+	"\n" +
+	"RowRemoval\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
+	"\x0ecutoff_unix_ms\x18\x02 \x01(\x03R\fcutoffUnixMs\x12\"\n" +
+	"\rclock_unix_ms\x18\x03 \x01(\x03R\vclockUnixMs\"Q\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x10\n" +
@@ -2157,7 +2380,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"first_list\x18\x04 \x01(\rR\tfirstList\x12\x19\n" +
 	"\bend_list\x18\x05 \x01(\rR\aendList\x123\n" +
-	"\x16squared_list_row_count\x18\x14 \x01(\x04R\x13squaredListRowCount\"\xb4\x02\n" +
+	"\x16squared_list_row_count\x18\x14 \x01(\x04R\x13squaredListRowCount\"\x8b\x03\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05files\x18\x02 \x03(\v2\x14.segue.FileReferenceR\x05files\x12/\n" +
@@ -2166,7 +2389,10 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x18deletes_applied_sequence\x18\x05 \x01(\x04R\x16deletesAppliedSequence\x12&\n" +
 	"\x05range\x18\x06 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x15\n" +
 	"\x06run_id\x18\a \x01(\tR\x05runId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\"\x85\x01\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x12)\n" +
+	"\x10removal_revision\x18\t \x01(\x04R\x0fremovalRevision\x12*\n" +
+	"\x11added_field_count\x18\n" +
+	" \x01(\rR\x0faddedFieldCount\"\x85\x01\n" +
 	"\rTombstoneFile\x12(\n" +
 	"\x04file\x18\x01 \x01(\v2\x14.segue.FileReferenceR\x04file\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12'\n" +
@@ -2179,14 +2405,15 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xf8\x02\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa9\x03\n" +
 	"\bManifest\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x120\n" +
 	"\bcontents\x18\x02 \x01(\v2\x14.segue.ShardContentsR\bcontents\x12<\n" +
 	"\tsnapshots\x18\x03 \x03(\v2\x1e.segue.Manifest.SnapshotsEntryR\tsnapshots\x127\n" +
 	"\rretired_files\x18\x04 \x03(\v2\x12.segue.RetiredFileR\fretiredFiles\x12\x16\n" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12*\n" +
-	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x1aR\n" +
+	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x12/\n" +
+	"\fsealed_shard\x18\x1e \x01(\v2\f.segue.ShardR\vsealedShard\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xdf\x01\n" +
@@ -2227,12 +2454,13 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\rpassword_hash\x18\x01 \x01(\fR\fpasswordHash\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\",\n" +
 	"\x04Role\x12$\n" +
-	"\x06grants\x18\x01 \x03(\v2\f.segue.GrantR\x06grants\"E\n" +
+	"\x06grants\x18\x01 \x03(\v2\f.segue.GrantR\x06grants\"a\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprivilege\x18\x01 \x01(\tR\tprivilege\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x02 \x01(\tR\n" +
-	"collection\"\xd2\x01\n" +
+	"collection\x12\x1a\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase\"\xd2\x01\n" +
 	"\fRecordedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12#\n" +
@@ -2273,7 +2501,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -2282,39 +2510,44 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*ConversionOrder)(nil),   // 4: segue.ConversionOrder
 	(*EtcdClaim)(nil),         // 5: segue.EtcdClaim
 	(*Directory)(nil),         // 6: segue.Directory
-	(*CollectionRecord)(nil),  // 7: segue.CollectionRecord
-	(*Shard)(nil),             // 8: segue.Shard
-	(*FileReference)(nil),     // 9: segue.FileReference
-	(*CodebookReference)(nil), // 10: segue.CodebookReference
-	(*IndexReference)(nil),    // 11: segue.IndexReference
-	(*Segment)(nil),           // 12: segue.Segment
-	(*TombstoneFile)(nil),     // 13: segue.TombstoneFile
-	(*ShardContents)(nil),     // 14: segue.ShardContents
-	(*RetiredFile)(nil),       // 15: segue.RetiredFile
-	(*Manifest)(nil),          // 16: segue.Manifest
-	(*Snapshot)(nil),          // 17: segue.Snapshot
-	(*NameHistory)(nil),       // 18: segue.NameHistory
-	(*NameRelease)(nil),       // 19: segue.NameRelease
-	(*CallHistory)(nil),       // 20: segue.CallHistory
-	(*AccessRecord)(nil),      // 21: segue.AccessRecord
-	(*User)(nil),              // 22: segue.User
-	(*Role)(nil),              // 23: segue.Role
-	(*Grant)(nil),             // 24: segue.Grant
-	(*RecordedCall)(nil),      // 25: segue.RecordedCall
-	(*LogOwners)(nil),         // 26: segue.LogOwners
-	(*LogOwner)(nil),          // 27: segue.LogOwner
-	(*CounterRecord)(nil),     // 28: segue.CounterRecord
-	nil,                       // 29: segue.Directory.CollectionsEntry
-	nil,                       // 30: segue.Directory.AliasesEntry
-	nil,                       // 31: segue.Directory.SnapshotsEntry
-	nil,                       // 32: segue.CollectionRecord.AttributesEntry
-	nil,                       // 33: segue.Manifest.SnapshotsEntry
-	nil,                       // 34: segue.AccessRecord.UsersEntry
-	nil,                       // 35: segue.AccessRecord.RolesEntry
-	nil,                       // 36: segue.LogOwners.OwnersEntry
-	(*Schema)(nil),            // 37: segue.Schema
-	(*HashRange)(nil),         // 38: segue.HashRange
-	(Metric)(0),               // 39: segue.Metric
+	(*Database)(nil),          // 7: segue.Database
+	(*CollectionRecord)(nil),  // 8: segue.CollectionRecord
+	(*RowRemoval)(nil),        // 9: segue.RowRemoval
+	(*Shard)(nil),             // 10: segue.Shard
+	(*FileReference)(nil),     // 11: segue.FileReference
+	(*CodebookReference)(nil), // 12: segue.CodebookReference
+	(*IndexReference)(nil),    // 13: segue.IndexReference
+	(*Segment)(nil),           // 14: segue.Segment
+	(*TombstoneFile)(nil),     // 15: segue.TombstoneFile
+	(*ShardContents)(nil),     // 16: segue.ShardContents
+	(*RetiredFile)(nil),       // 17: segue.RetiredFile
+	(*Manifest)(nil),          // 18: segue.Manifest
+	(*Snapshot)(nil),          // 19: segue.Snapshot
+	(*NameHistory)(nil),       // 20: segue.NameHistory
+	(*NameRelease)(nil),       // 21: segue.NameRelease
+	(*CallHistory)(nil),       // 22: segue.CallHistory
+	(*AccessRecord)(nil),      // 23: segue.AccessRecord
+	(*User)(nil),              // 24: segue.User
+	(*Role)(nil),              // 25: segue.Role
+	(*Grant)(nil),             // 26: segue.Grant
+	(*RecordedCall)(nil),      // 27: segue.RecordedCall
+	(*LogOwners)(nil),         // 28: segue.LogOwners
+	(*LogOwner)(nil),          // 29: segue.LogOwner
+	(*CounterRecord)(nil),     // 30: segue.CounterRecord
+	nil,                       // 31: segue.Directory.CollectionsEntry
+	nil,                       // 32: segue.Directory.AliasesEntry
+	nil,                       // 33: segue.Directory.SnapshotsEntry
+	nil,                       // 34: segue.Directory.SchemaEpochsEntry
+	nil,                       // 35: segue.Directory.DatabasesEntry
+	nil,                       // 36: segue.Database.PropertiesEntry
+	nil,                       // 37: segue.CollectionRecord.AttributesEntry
+	nil,                       // 38: segue.Manifest.SnapshotsEntry
+	nil,                       // 39: segue.AccessRecord.UsersEntry
+	nil,                       // 40: segue.AccessRecord.RolesEntry
+	nil,                       // 41: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 42: segue.Schema
+	(*HashRange)(nil),         // 43: segue.HashRange
+	(Metric)(0),               // 44: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -2323,51 +2556,57 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	5,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	4,  // 4: segue.ClusterRecord.conversion_order:type_name -> segue.ConversionOrder
 	1,  // 5: segue.Directory.header:type_name -> segue.RecordHeader
-	29, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	30, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	31, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	1,  // 9: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	37, // 10: segue.CollectionRecord.schema:type_name -> segue.Schema
-	8,  // 11: segue.CollectionRecord.shards:type_name -> segue.Shard
-	10, // 12: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	32, // 13: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
-	38, // 14: segue.Shard.range:type_name -> segue.HashRange
-	39, // 15: segue.CodebookReference.metric:type_name -> segue.Metric
-	9,  // 16: segue.CodebookReference.file:type_name -> segue.FileReference
-	9,  // 17: segue.IndexReference.file:type_name -> segue.FileReference
-	9,  // 18: segue.Segment.files:type_name -> segue.FileReference
-	11, // 19: segue.Segment.indexes:type_name -> segue.IndexReference
-	38, // 20: segue.Segment.range:type_name -> segue.HashRange
-	9,  // 21: segue.TombstoneFile.file:type_name -> segue.FileReference
-	12, // 22: segue.ShardContents.segments:type_name -> segue.Segment
-	13, // 23: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
-	1,  // 24: segue.Manifest.header:type_name -> segue.RecordHeader
-	14, // 25: segue.Manifest.contents:type_name -> segue.ShardContents
-	33, // 26: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
-	15, // 27: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	7,  // 28: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 29: segue.NameHistory.header:type_name -> segue.RecordHeader
-	19, // 30: segue.NameHistory.releases:type_name -> segue.NameRelease
-	7,  // 31: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 32: segue.CallHistory.header:type_name -> segue.RecordHeader
-	25, // 33: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 34: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	34, // 35: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	35, // 36: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	24, // 37: segue.Role.grants:type_name -> segue.Grant
-	1,  // 38: segue.LogOwners.header:type_name -> segue.RecordHeader
-	36, // 39: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 40: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	17, // 41: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	14, // 42: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	22, // 43: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	23, // 44: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	27, // 45: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	32, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	33, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	34, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
+	35, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
+	36, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
+	1,  // 12: segue.CollectionRecord.header:type_name -> segue.RecordHeader
+	42, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
+	10, // 14: segue.CollectionRecord.shards:type_name -> segue.Shard
+	12, // 15: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
+	37, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	9,  // 17: segue.CollectionRecord.row_removal:type_name -> segue.RowRemoval
+	43, // 18: segue.Shard.range:type_name -> segue.HashRange
+	44, // 19: segue.CodebookReference.metric:type_name -> segue.Metric
+	11, // 20: segue.CodebookReference.file:type_name -> segue.FileReference
+	11, // 21: segue.IndexReference.file:type_name -> segue.FileReference
+	11, // 22: segue.Segment.files:type_name -> segue.FileReference
+	13, // 23: segue.Segment.indexes:type_name -> segue.IndexReference
+	43, // 24: segue.Segment.range:type_name -> segue.HashRange
+	11, // 25: segue.TombstoneFile.file:type_name -> segue.FileReference
+	14, // 26: segue.ShardContents.segments:type_name -> segue.Segment
+	15, // 27: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
+	1,  // 28: segue.Manifest.header:type_name -> segue.RecordHeader
+	16, // 29: segue.Manifest.contents:type_name -> segue.ShardContents
+	38, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	17, // 31: segue.Manifest.retired_files:type_name -> segue.RetiredFile
+	10, // 32: segue.Manifest.sealed_shard:type_name -> segue.Shard
+	8,  // 33: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 34: segue.NameHistory.header:type_name -> segue.RecordHeader
+	21, // 35: segue.NameHistory.releases:type_name -> segue.NameRelease
+	8,  // 36: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 37: segue.CallHistory.header:type_name -> segue.RecordHeader
+	27, // 38: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 39: segue.AccessRecord.header:type_name -> segue.RecordHeader
+	39, // 40: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	40, // 41: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	26, // 42: segue.Role.grants:type_name -> segue.Grant
+	1,  // 43: segue.LogOwners.header:type_name -> segue.RecordHeader
+	41, // 44: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 45: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	19, // 46: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 47: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	16, // 48: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	24, // 49: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	25, // 50: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	29, // 51: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -2382,7 +2621,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

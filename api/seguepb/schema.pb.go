@@ -24,18 +24,21 @@ const (
 type DataType int32
 
 const (
-	DataType_DATA_TYPE_UNSPECIFIED  DataType = 0
-	DataType_DATA_TYPE_BOOL         DataType = 1
-	DataType_DATA_TYPE_INT8         DataType = 2
-	DataType_DATA_TYPE_INT16        DataType = 3
-	DataType_DATA_TYPE_INT32        DataType = 4
-	DataType_DATA_TYPE_INT64        DataType = 5
-	DataType_DATA_TYPE_FLOAT        DataType = 6
-	DataType_DATA_TYPE_DOUBLE       DataType = 7
-	DataType_DATA_TYPE_STRING       DataType = 8
-	DataType_DATA_TYPE_JSON         DataType = 9
-	DataType_DATA_TYPE_ARRAY        DataType = 10
-	DataType_DATA_TYPE_FLOAT_VECTOR DataType = 11
+	DataType_DATA_TYPE_UNSPECIFIED         DataType = 0
+	DataType_DATA_TYPE_BOOL                DataType = 1
+	DataType_DATA_TYPE_INT8                DataType = 2
+	DataType_DATA_TYPE_INT16               DataType = 3
+	DataType_DATA_TYPE_INT32               DataType = 4
+	DataType_DATA_TYPE_INT64               DataType = 5
+	DataType_DATA_TYPE_FLOAT               DataType = 6
+	DataType_DATA_TYPE_DOUBLE              DataType = 7
+	DataType_DATA_TYPE_STRING              DataType = 8
+	DataType_DATA_TYPE_JSON                DataType = 9
+	DataType_DATA_TYPE_ARRAY               DataType = 10
+	DataType_DATA_TYPE_FLOAT_VECTOR        DataType = 11
+	DataType_DATA_TYPE_SPARSE_FLOAT_VECTOR DataType = 12
+	DataType_DATA_TYPE_FLOAT16_VECTOR      DataType = 13
+	DataType_DATA_TYPE_BFLOAT16_VECTOR     DataType = 14
 )
 
 // Enum value maps for DataType.
@@ -53,20 +56,26 @@ var (
 		9:  "DATA_TYPE_JSON",
 		10: "DATA_TYPE_ARRAY",
 		11: "DATA_TYPE_FLOAT_VECTOR",
+		12: "DATA_TYPE_SPARSE_FLOAT_VECTOR",
+		13: "DATA_TYPE_FLOAT16_VECTOR",
+		14: "DATA_TYPE_BFLOAT16_VECTOR",
 	}
 	DataType_value = map[string]int32{
-		"DATA_TYPE_UNSPECIFIED":  0,
-		"DATA_TYPE_BOOL":         1,
-		"DATA_TYPE_INT8":         2,
-		"DATA_TYPE_INT16":        3,
-		"DATA_TYPE_INT32":        4,
-		"DATA_TYPE_INT64":        5,
-		"DATA_TYPE_FLOAT":        6,
-		"DATA_TYPE_DOUBLE":       7,
-		"DATA_TYPE_STRING":       8,
-		"DATA_TYPE_JSON":         9,
-		"DATA_TYPE_ARRAY":        10,
-		"DATA_TYPE_FLOAT_VECTOR": 11,
+		"DATA_TYPE_UNSPECIFIED":         0,
+		"DATA_TYPE_BOOL":                1,
+		"DATA_TYPE_INT8":                2,
+		"DATA_TYPE_INT16":               3,
+		"DATA_TYPE_INT32":               4,
+		"DATA_TYPE_INT64":               5,
+		"DATA_TYPE_FLOAT":               6,
+		"DATA_TYPE_DOUBLE":              7,
+		"DATA_TYPE_STRING":              8,
+		"DATA_TYPE_JSON":                9,
+		"DATA_TYPE_ARRAY":               10,
+		"DATA_TYPE_FLOAT_VECTOR":        11,
+		"DATA_TYPE_SPARSE_FLOAT_VECTOR": 12,
+		"DATA_TYPE_FLOAT16_VECTOR":      13,
+		"DATA_TYPE_BFLOAT16_VECTOR":     14,
 	}
 )
 
@@ -104,6 +113,7 @@ const (
 	Metric_METRIC_L2            Metric = 1
 	Metric_METRIC_INNER_PRODUCT Metric = 2
 	Metric_METRIC_COSINE        Metric = 3
+	Metric_METRIC_BM25          Metric = 4
 )
 
 // Enum value maps for Metric.
@@ -113,12 +123,14 @@ var (
 		1: "METRIC_L2",
 		2: "METRIC_INNER_PRODUCT",
 		3: "METRIC_COSINE",
+		4: "METRIC_BM25",
 	}
 	Metric_value = map[string]int32{
 		"METRIC_UNSPECIFIED":   0,
 		"METRIC_L2":            1,
 		"METRIC_INNER_PRODUCT": 2,
 		"METRIC_COSINE":        3,
+		"METRIC_BM25":          4,
 	}
 )
 
@@ -149,6 +161,161 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
 }
 
+type HiddenField int32
+
+const (
+	HiddenField_HIDDEN_FIELD_NONE HiddenField = 0
+	// The ID of the row's partition, or 0 for the default one.
+	HiddenField_HIDDEN_FIELD_PARTITION HiddenField = 1
+	// The Unix time of the row's write, in milliseconds.
+	HiddenField_HIDDEN_FIELD_WRITE_TIME HiddenField = 2
+)
+
+// Enum value maps for HiddenField.
+var (
+	HiddenField_name = map[int32]string{
+		0: "HIDDEN_FIELD_NONE",
+		1: "HIDDEN_FIELD_PARTITION",
+		2: "HIDDEN_FIELD_WRITE_TIME",
+	}
+	HiddenField_value = map[string]int32{
+		"HIDDEN_FIELD_NONE":       0,
+		"HIDDEN_FIELD_PARTITION":  1,
+		"HIDDEN_FIELD_WRITE_TIME": 2,
+	}
+)
+
+func (x HiddenField) Enum() *HiddenField {
+	p := new(HiddenField)
+	*p = x
+	return p
+}
+
+func (x HiddenField) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HiddenField) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[2].Descriptor()
+}
+
+func (HiddenField) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[2]
+}
+
+func (x HiddenField) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HiddenField.Descriptor instead.
+func (HiddenField) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+}
+
+type Tokenizer int32
+
+const (
+	// A token is a run of alphabetic and numeric characters.
+	Tokenizer_TOKENIZER_STANDARD Tokenizer = 0
+	// A token is a run of characters other than ASCII white space.
+	Tokenizer_TOKENIZER_WHITESPACE Tokenizer = 1
+)
+
+// Enum value maps for Tokenizer.
+var (
+	Tokenizer_name = map[int32]string{
+		0: "TOKENIZER_STANDARD",
+		1: "TOKENIZER_WHITESPACE",
+	}
+	Tokenizer_value = map[string]int32{
+		"TOKENIZER_STANDARD":   0,
+		"TOKENIZER_WHITESPACE": 1,
+	}
+)
+
+func (x Tokenizer) Enum() *Tokenizer {
+	p := new(Tokenizer)
+	*p = x
+	return p
+}
+
+func (x Tokenizer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tokenizer) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[3].Descriptor()
+}
+
+func (Tokenizer) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[3]
+}
+
+func (x Tokenizer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tokenizer.Descriptor instead.
+func (Tokenizer) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+}
+
+type TokenFilterType int32
+
+const (
+	TokenFilterType_TOKEN_FILTER_TYPE_LOWERCASE       TokenFilterType = 0
+	TokenFilterType_TOKEN_FILTER_TYPE_STOP            TokenFilterType = 1
+	TokenFilterType_TOKEN_FILTER_TYPE_ENGLISH_STEMMER TokenFilterType = 2
+	TokenFilterType_TOKEN_FILTER_TYPE_LENGTH          TokenFilterType = 3
+	// Keeps the tokens that consist of ASCII letters and digits.
+	TokenFilterType_TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC TokenFilterType = 4
+)
+
+// Enum value maps for TokenFilterType.
+var (
+	TokenFilterType_name = map[int32]string{
+		0: "TOKEN_FILTER_TYPE_LOWERCASE",
+		1: "TOKEN_FILTER_TYPE_STOP",
+		2: "TOKEN_FILTER_TYPE_ENGLISH_STEMMER",
+		3: "TOKEN_FILTER_TYPE_LENGTH",
+		4: "TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC",
+	}
+	TokenFilterType_value = map[string]int32{
+		"TOKEN_FILTER_TYPE_LOWERCASE":          0,
+		"TOKEN_FILTER_TYPE_STOP":               1,
+		"TOKEN_FILTER_TYPE_ENGLISH_STEMMER":    2,
+		"TOKEN_FILTER_TYPE_LENGTH":             3,
+		"TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC": 4,
+	}
+)
+
+func (x TokenFilterType) Enum() *TokenFilterType {
+	p := new(TokenFilterType)
+	*p = x
+	return p
+}
+
+func (x TokenFilterType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TokenFilterType) Descriptor() protoreflect.EnumDescriptor {
+	return file_seguepb_schema_proto_enumTypes[4].Descriptor()
+}
+
+func (TokenFilterType) Type() protoreflect.EnumType {
+	return &file_seguepb_schema_proto_enumTypes[4]
+}
+
+func (x TokenFilterType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TokenFilterType.Descriptor instead.
+func (TokenFilterType) EnumDescriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
+}
+
 type Field struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 100. Lower values are reserved for system columns.
@@ -169,7 +336,18 @@ type Field struct {
 	DefaultValue []byte `protobuf:"bytes,13,opt,name=default_value,json=defaultValue,proto3,oneof" json:"default_value,omitempty"`
 	Description  string `protobuf:"bytes,14,opt,name=description,proto3" json:"description,omitempty"`
 	// Unspecified until an index is created on this vector field.
-	Metric        Metric `protobuf:"varint,15,opt,name=metric,proto3,enum=segue.Metric" json:"metric,omitempty"`
+	Metric Metric `protobuf:"varint,15,opt,name=metric,proto3,enum=segue.Metric" json:"metric,omitempty"`
+	// Set on a string field that has enable_match, or is the input of a BM25 function.
+	Analyzer *Analyzer `protobuf:"bytes,16,opt,name=analyzer,proto3" json:"analyzer,omitempty"`
+	// Lets TEXT_MATCH read the field.
+	EnableMatch bool `protobuf:"varint,17,opt,name=enable_match,json=enableMatch,proto3" json:"enable_match,omitempty"`
+	// Set on a sparse vector field that stands for the terms of a string field. Its stored values are empty.
+	Bm25Function *Bm25Function `protobuf:"bytes,18,opt,name=bm25_function,json=bm25Function,proto3" json:"bm25_function,omitempty"`
+	// Set if the field was appended to the schema. A row that was stored without it has the default value, or else null.
+	// The times of a schema increase.
+	AddedUnixMs int64 `protobuf:"varint,19,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
+	// Set on an appended Int64 field that clients neither see nor name.
+	Hidden        HiddenField `protobuf:"varint,20,opt,name=hidden,proto3,enum=segue.HiddenField" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,16 +487,296 @@ func (x *Field) GetMetric() Metric {
 	return Metric_METRIC_UNSPECIFIED
 }
 
-type Schema struct {
+func (x *Field) GetAnalyzer() *Analyzer {
+	if x != nil {
+		return x.Analyzer
+	}
+	return nil
+}
+
+func (x *Field) GetEnableMatch() bool {
+	if x != nil {
+		return x.EnableMatch
+	}
+	return false
+}
+
+func (x *Field) GetBm25Function() *Bm25Function {
+	if x != nil {
+		return x.Bm25Function
+	}
+	return nil
+}
+
+func (x *Field) GetAddedUnixMs() int64 {
+	if x != nil {
+		return x.AddedUnixMs
+	}
+	return 0
+}
+
+func (x *Field) GetHidden() HiddenField {
+	if x != nil {
+		return x.Hidden
+	}
+	return HiddenField_HIDDEN_FIELD_NONE
+}
+
+type Partition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positive, and never reused.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,3,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Partition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Partition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Partition) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+type Bm25Function struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fields        []*Field               `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	InputFieldId  uint32                 `protobuf:"varint,3,opt,name=input_field_id,json=inputFieldId,proto3" json:"input_field_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bm25Function) Reset() {
+	*x = Bm25Function{}
+	mi := &file_seguepb_schema_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bm25Function) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bm25Function) ProtoMessage() {}
+
+func (x *Bm25Function) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bm25Function.ProtoReflect.Descriptor instead.
+func (*Bm25Function) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bm25Function) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Bm25Function) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Bm25Function) GetInputFieldId() uint32 {
+	if x != nil {
+		return x.InputFieldId
+	}
+	return 0
+}
+
+// Divides a text into terms. The output of a tokenizer or a filter never changes: another output needs a new enum value.
+type Analyzer struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tokenizer Tokenizer              `protobuf:"varint,1,opt,name=tokenizer,proto3,enum=segue.Tokenizer" json:"tokenizer,omitempty"`
+	// Applied in this order.
+	Filters       []*TokenFilter `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Analyzer) Reset() {
+	*x = Analyzer{}
+	mi := &file_seguepb_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Analyzer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Analyzer) ProtoMessage() {}
+
+func (x *Analyzer) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Analyzer.ProtoReflect.Descriptor instead.
+func (*Analyzer) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Analyzer) GetTokenizer() Tokenizer {
+	if x != nil {
+		return x.Tokenizer
+	}
+	return Tokenizer_TOKENIZER_STANDARD
+}
+
+func (x *Analyzer) GetFilters() []*TokenFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+type TokenFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  TokenFilterType        `protobuf:"varint,1,opt,name=type,proto3,enum=segue.TokenFilterType" json:"type,omitempty"`
+	// For STOP.
+	StopWords []string `protobuf:"bytes,2,rep,name=stop_words,json=stopWords,proto3" json:"stop_words,omitempty"`
+	// For LENGTH: the size of the longest token that is kept.
+	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenFilter) Reset() {
+	*x = TokenFilter{}
+	mi := &file_seguepb_schema_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenFilter) ProtoMessage() {}
+
+func (x *TokenFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenFilter.ProtoReflect.Descriptor instead.
+func (*TokenFilter) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TokenFilter) GetType() TokenFilterType {
+	if x != nil {
+		return x.Type
+	}
+	return TokenFilterType_TOKEN_FILTER_TYPE_LOWERCASE
+}
+
+func (x *TokenFilter) GetStopWords() []string {
+	if x != nil {
+		return x.StopWords
+	}
+	return nil
+}
+
+func (x *TokenFilter) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type Schema struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fields are only appended.
+	Fields []*Field `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	// Increases with each added field, dropped partition and change of ttl_seconds.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The named partitions, by ascending ID. Each other ID in [1, last_partition_id] is of a dropped one.
+	Partitions      []*Partition `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	LastPartitionId uint64       `protobuf:"varint,4,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
+	// The time after its write at which a row expires, or 0.
+	TtlSeconds    int64 `protobuf:"varint,5,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +788,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[1]
+	mi := &file_seguepb_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +801,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Schema) GetFields() []*Field {
@@ -352,6 +810,149 @@ func (x *Schema) GetFields() []*Field {
 	}
 	return nil
 }
+
+func (x *Schema) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Schema) GetPartitions() []*Partition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *Schema) GetLastPartitionId() uint64 {
+	if x != nil {
+		return x.LastPartitionId
+	}
+	return 0
+}
+
+func (x *Schema) GetTtlSeconds() int64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+type SchemaChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*SchemaChange_AddedField
+	//	*SchemaChange_CreatedPartition
+	//	*SchemaChange_DroppedPartition
+	//	*SchemaChange_TtlSeconds
+	Change        isSchemaChange_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaChange) Reset() {
+	*x = SchemaChange{}
+	mi := &file_seguepb_schema_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaChange) ProtoMessage() {}
+
+func (x *SchemaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_schema_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
+func (*SchemaChange) Descriptor() ([]byte, []int) {
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SchemaChange) GetChange() isSchemaChange_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetAddedField() *Field {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_AddedField); ok {
+			return x.AddedField
+		}
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetCreatedPartition() string {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_CreatedPartition); ok {
+			return x.CreatedPartition
+		}
+	}
+	return ""
+}
+
+func (x *SchemaChange) GetDroppedPartition() string {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_DroppedPartition); ok {
+			return x.DroppedPartition
+		}
+	}
+	return ""
+}
+
+func (x *SchemaChange) GetTtlSeconds() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*SchemaChange_TtlSeconds); ok {
+			return x.TtlSeconds
+		}
+	}
+	return 0
+}
+
+type isSchemaChange_Change interface {
+	isSchemaChange_Change()
+}
+
+type SchemaChange_AddedField struct {
+	// Without an ID.
+	AddedField *Field `protobuf:"bytes,1,opt,name=added_field,json=addedField,proto3,oneof"`
+}
+
+type SchemaChange_CreatedPartition struct {
+	CreatedPartition string `protobuf:"bytes,2,opt,name=created_partition,json=createdPartition,proto3,oneof"`
+}
+
+type SchemaChange_DroppedPartition struct {
+	DroppedPartition string `protobuf:"bytes,3,opt,name=dropped_partition,json=droppedPartition,proto3,oneof"`
+}
+
+type SchemaChange_TtlSeconds struct {
+	TtlSeconds int64 `protobuf:"varint,4,opt,name=ttl_seconds,json=ttlSeconds,proto3,oneof"`
+}
+
+func (*SchemaChange_AddedField) isSchemaChange_Change() {}
+
+func (*SchemaChange_CreatedPartition) isSchemaChange_Change() {}
+
+func (*SchemaChange_DroppedPartition) isSchemaChange_Change() {}
+
+func (*SchemaChange_TtlSeconds) isSchemaChange_Change() {}
 
 // The wire form of column.Column.
 type ColumnData struct {
@@ -367,7 +968,7 @@ type ColumnData struct {
 
 func (x *ColumnData) Reset() {
 	*x = ColumnData{}
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +980,7 @@ func (x *ColumnData) String() string {
 func (*ColumnData) ProtoMessage() {}
 
 func (x *ColumnData) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[2]
+	mi := &file_seguepb_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +993,7 @@ func (x *ColumnData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnData.ProtoReflect.Descriptor instead.
 func (*ColumnData) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ColumnData) GetFieldId() uint32 {
@@ -441,7 +1042,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +1054,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_schema_proto_msgTypes[3]
+	mi := &file_seguepb_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +1067,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_schema_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HashRange) GetStart() uint64 {
@@ -487,7 +1088,7 @@ var File_seguepb_schema_proto protoreflect.FileDescriptor
 
 const file_seguepb_schema_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/schema.proto\x12\x05segue\"\xfe\x03\n" +
+	"\x14seguepb/schema.proto\x12\x05segue\"\xd8\x05\n" +
 	"\x05Field\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -506,10 +1107,46 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\rpartition_key\x18\f \x01(\bR\fpartitionKey\x12(\n" +
 	"\rdefault_value\x18\r \x01(\fH\x00R\fdefaultValue\x88\x01\x01\x12 \n" +
 	"\vdescription\x18\x0e \x01(\tR\vdescription\x12%\n" +
-	"\x06metric\x18\x0f \x01(\x0e2\r.segue.MetricR\x06metricB\x10\n" +
-	"\x0e_default_value\".\n" +
+	"\x06metric\x18\x0f \x01(\x0e2\r.segue.MetricR\x06metric\x12+\n" +
+	"\banalyzer\x18\x10 \x01(\v2\x0f.segue.AnalyzerR\banalyzer\x12!\n" +
+	"\fenable_match\x18\x11 \x01(\bR\venableMatch\x128\n" +
+	"\rbm25_function\x18\x12 \x01(\v2\x13.segue.Bm25FunctionR\fbm25Function\x12\"\n" +
+	"\radded_unix_ms\x18\x13 \x01(\x03R\vaddedUnixMs\x12*\n" +
+	"\x06hidden\x18\x14 \x01(\x0e2\x12.segue.HiddenFieldR\x06hiddenB\x10\n" +
+	"\x0e_default_value\"W\n" +
+	"\tPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\"j\n" +
+	"\fBm25Function\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12$\n" +
+	"\x0einput_field_id\x18\x03 \x01(\rR\finputFieldId\"h\n" +
+	"\bAnalyzer\x12.\n" +
+	"\ttokenizer\x18\x01 \x01(\x0e2\x10.segue.TokenizerR\ttokenizer\x12,\n" +
+	"\afilters\x18\x02 \x03(\v2\x12.segue.TokenFilterR\afilters\"u\n" +
+	"\vTokenFilter\x12*\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x16.segue.TokenFilterTypeR\x04type\x12\x1d\n" +
+	"\n" +
+	"stop_words\x18\x02 \x03(\tR\tstopWords\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"\xc3\x01\n" +
 	"\x06Schema\x12$\n" +
-	"\x06fields\x18\x01 \x03(\v2\f.segue.FieldR\x06fields\"\x81\x01\n" +
+	"\x06fields\x18\x01 \x03(\v2\f.segue.FieldR\x06fields\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\v2\x10.segue.PartitionR\n" +
+	"partitions\x12*\n" +
+	"\x11last_partition_id\x18\x04 \x01(\x04R\x0flastPartitionId\x12\x1f\n" +
+	"\vttl_seconds\x18\x05 \x01(\x03R\n" +
+	"ttlSeconds\"\xca\x01\n" +
+	"\fSchemaChange\x12/\n" +
+	"\vadded_field\x18\x01 \x01(\v2\f.segue.FieldH\x00R\n" +
+	"addedField\x12-\n" +
+	"\x11created_partition\x18\x02 \x01(\tH\x00R\x10createdPartition\x12-\n" +
+	"\x11dropped_partition\x18\x03 \x01(\tH\x00R\x10droppedPartition\x12!\n" +
+	"\vttl_seconds\x18\x04 \x01(\x03H\x00R\n" +
+	"ttlSecondsB\b\n" +
+	"\x06change\"\x81\x01\n" +
 	"\n" +
 	"ColumnData\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x14\n" +
@@ -519,7 +1156,7 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x05nulls\x18\x05 \x01(\fR\x05nulls\"3\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end*\x92\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end*\xf2\x02\n" +
 	"\bDataType\x12\x19\n" +
 	"\x15DATA_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDATA_TYPE_BOOL\x10\x01\x12\x12\n" +
@@ -533,12 +1170,29 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\x0eDATA_TYPE_JSON\x10\t\x12\x13\n" +
 	"\x0fDATA_TYPE_ARRAY\x10\n" +
 	"\x12\x1a\n" +
-	"\x16DATA_TYPE_FLOAT_VECTOR\x10\v*\\\n" +
+	"\x16DATA_TYPE_FLOAT_VECTOR\x10\v\x12!\n" +
+	"\x1dDATA_TYPE_SPARSE_FLOAT_VECTOR\x10\f\x12\x1c\n" +
+	"\x18DATA_TYPE_FLOAT16_VECTOR\x10\r\x12\x1d\n" +
+	"\x19DATA_TYPE_BFLOAT16_VECTOR\x10\x0e*m\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x18\n" +
 	"\x14METRIC_INNER_PRODUCT\x10\x02\x12\x11\n" +
-	"\rMETRIC_COSINE\x10\x03B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\rMETRIC_COSINE\x10\x03\x12\x0f\n" +
+	"\vMETRIC_BM25\x10\x04*]\n" +
+	"\vHiddenField\x12\x15\n" +
+	"\x11HIDDEN_FIELD_NONE\x10\x00\x12\x1a\n" +
+	"\x16HIDDEN_FIELD_PARTITION\x10\x01\x12\x1b\n" +
+	"\x17HIDDEN_FIELD_WRITE_TIME\x10\x02*=\n" +
+	"\tTokenizer\x12\x16\n" +
+	"\x12TOKENIZER_STANDARD\x10\x00\x12\x18\n" +
+	"\x14TOKENIZER_WHITESPACE\x10\x01*\xbd\x01\n" +
+	"\x0fTokenFilterType\x12\x1f\n" +
+	"\x1bTOKEN_FILTER_TYPE_LOWERCASE\x10\x00\x12\x1a\n" +
+	"\x16TOKEN_FILTER_TYPE_STOP\x10\x01\x12%\n" +
+	"!TOKEN_FILTER_TYPE_ENGLISH_STEMMER\x10\x02\x12\x1c\n" +
+	"\x18TOKEN_FILTER_TYPE_LENGTH\x10\x03\x12(\n" +
+	"$TOKEN_FILTER_TYPE_ASCII_ALPHANUMERIC\x10\x04B'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_schema_proto_rawDescOnce sync.Once
@@ -552,26 +1206,42 @@ func file_seguepb_schema_proto_rawDescGZIP() []byte {
 	return file_seguepb_schema_proto_rawDescData
 }
 
-var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_seguepb_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_seguepb_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_seguepb_schema_proto_goTypes = []any{
-	(DataType)(0),      // 0: segue.DataType
-	(Metric)(0),        // 1: segue.Metric
-	(*Field)(nil),      // 2: segue.Field
-	(*Schema)(nil),     // 3: segue.Schema
-	(*ColumnData)(nil), // 4: segue.ColumnData
-	(*HashRange)(nil),  // 5: segue.HashRange
+	(DataType)(0),        // 0: segue.DataType
+	(Metric)(0),          // 1: segue.Metric
+	(HiddenField)(0),     // 2: segue.HiddenField
+	(Tokenizer)(0),       // 3: segue.Tokenizer
+	(TokenFilterType)(0), // 4: segue.TokenFilterType
+	(*Field)(nil),        // 5: segue.Field
+	(*Partition)(nil),    // 6: segue.Partition
+	(*Bm25Function)(nil), // 7: segue.Bm25Function
+	(*Analyzer)(nil),     // 8: segue.Analyzer
+	(*TokenFilter)(nil),  // 9: segue.TokenFilter
+	(*Schema)(nil),       // 10: segue.Schema
+	(*SchemaChange)(nil), // 11: segue.SchemaChange
+	(*ColumnData)(nil),   // 12: segue.ColumnData
+	(*HashRange)(nil),    // 13: segue.HashRange
 }
 var file_seguepb_schema_proto_depIdxs = []int32{
-	0, // 0: segue.Field.type:type_name -> segue.DataType
-	0, // 1: segue.Field.element_type:type_name -> segue.DataType
-	1, // 2: segue.Field.metric:type_name -> segue.Metric
-	2, // 3: segue.Schema.fields:type_name -> segue.Field
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: segue.Field.type:type_name -> segue.DataType
+	0,  // 1: segue.Field.element_type:type_name -> segue.DataType
+	1,  // 2: segue.Field.metric:type_name -> segue.Metric
+	8,  // 3: segue.Field.analyzer:type_name -> segue.Analyzer
+	7,  // 4: segue.Field.bm25_function:type_name -> segue.Bm25Function
+	2,  // 5: segue.Field.hidden:type_name -> segue.HiddenField
+	3,  // 6: segue.Analyzer.tokenizer:type_name -> segue.Tokenizer
+	9,  // 7: segue.Analyzer.filters:type_name -> segue.TokenFilter
+	4,  // 8: segue.TokenFilter.type:type_name -> segue.TokenFilterType
+	5,  // 9: segue.Schema.fields:type_name -> segue.Field
+	6,  // 10: segue.Schema.partitions:type_name -> segue.Partition
+	5,  // 11: segue.SchemaChange.added_field:type_name -> segue.Field
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_schema_proto_init() }
@@ -580,13 +1250,19 @@ func file_seguepb_schema_proto_init() {
 		return
 	}
 	file_seguepb_schema_proto_msgTypes[0].OneofWrappers = []any{}
+	file_seguepb_schema_proto_msgTypes[6].OneofWrappers = []any{
+		(*SchemaChange_AddedField)(nil),
+		(*SchemaChange_CreatedPartition)(nil),
+		(*SchemaChange_DroppedPartition)(nil),
+		(*SchemaChange_TtlSeconds)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_schema_proto_rawDesc), len(file_seguepb_schema_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   4,
+			NumEnums:      5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,8 @@ type defect struct {
 	expectedMessage string
 	// faults and faultRoles shorten the search. Without faults, the nodes are only restarted out of order.
 	faults, faultRoles []string
+	// needsFeatures selects verify.Config.Features.
+	needsFeatures bool
 	// nextChange removes, in another file, a second check that would mask the defect.
 	nextChange *defect
 }
@@ -224,6 +226,22 @@ var defects = []defect{
 		original:        "t.retryRecoveryStep(loader.loadArchives)",
 		expectedRules:   []history.Rule{history.RuleStaleRow},
 		expectedMessage: "keyed resend",
+	},
+	{
+		name: "partial-upsert-resets-added-fields", path: "internal/protocol/milvusapi/partial_upsert.go",
+		original:        "case isStored:",
+		replacement:     "case isStored && !schema.IsAdded(field):",
+		expectedRules:   []history.Rule{history.RuleRowContent},
+		expectedMessage: "modeled_",
+		needsFeatures:   true,
+	},
+	{
+		name: "padding-omits-default", path: "internal/model/schema/padding.go",
+		original:        "if field.DefaultValue == nil {",
+		replacement:     "if !IsHidden(field) {",
+		expectedRules:   []history.Rule{history.RuleRowContent},
+		expectedMessage: "modeled_",
+		needsFeatures:   true,
 	},
 }
 

@@ -25,6 +25,7 @@ const notGreater = U8(0x1a)
 
 func main() {
 	for _, t := range []target{avx2, avx512} {
+		t.emitWidenings()
 		t.emitReductions()
 		t.emitScoreTile()
 		t.emitScoreNibbles()

@@ -26,6 +26,7 @@ type Codec interface {
 	// EncodeInto is Encode with the memory of buffer. The files are valid until buffer's next use.
 	EncodeInto(buffer *Buffer, schema *seguepb.Schema, rows column.Batch) ([]File, error)
 	// Open reads the files in the order of Encode. The result aliases them. It reads only metadata.
+	// The reader pads the rows with the fields that were added after them.
 	Open(schema *seguepb.Schema, files [][]byte) (Reader, error)
 	// OpenObjects is Open for files that are read by range.
 	OpenObjects(schema *seguepb.Schema, objects []Object) (Reader, error)
@@ -44,7 +45,7 @@ type Reader interface {
 	ReadColumnInto(scratch Scratch, fieldID uint32) (column.Column, error)
 	// ReadVectors returns a vector column without copying it.
 	ReadVectors(fieldID uint32) (column.Vectors, error)
-	// ReadVectorRange returns the vectors of rows [firstRow, endRow), and reads no other row.
+	// ReadVectorRange returns the vectors of rows [firstRow, endRow) as float32, and reads no other row.
 	ReadVectorRange(fieldID uint32, firstRow, endRow int) ([]float32, error)
 	// Verify checks every byte of the segment against the checksums that the segment holds.
 	Verify() error

@@ -67,7 +67,7 @@ func readRows(codec segment.Codec, schema *seguepb.Schema, files [][]byte) (colu
 			return nil, err
 		}
 		for row := range reader.RowCount() {
-			rows[index].Append(column.Cast[byte](vectors.Row(row)))
+			rows[index].Append(vectors.Bytes(row))
 		}
 	}
 	return rows, nil
@@ -116,6 +116,25 @@ func TestGoldenFilesMatchTheEncoderAndDecode(t *testing.T) {
 		require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(decoded))
 		require.Equal(t, stored, getContents(files))
 	})
+}
+
+func TestSixteenBitVectorsMatchTheirGoldenFile(t *testing.T) {
+	codec, schema := segmentv2.Codec{}, columnartest.NewSixteenBitSchema(3)
+	rows := newRows(1, schema, 10)
+	files := encodeRows(t, codec, schema, rows)
+	stored := [][]byte{columnartest.ReadGoldenFile(t, "v2.16-bit.segment.parquet", files[0])}
+	require.Equal(t, stored, files)
+	decoded, err := readRows(codec, schema, stored)
+	require.NoError(t, err)
+	require.Equal(t, columnartest.FormatRows(rows), columnartest.FormatRows(decoded))
+	reader, err := codec.Open(schema, stored)
+	require.NoError(t, err)
+	for index, encoding := range []column.Encoding{column.Float16, column.BFloat16} {
+		values, err := reader.ReadVectorRange(rows[index+1].FieldID, 2, 9)
+		require.NoError(t, err)
+		expected := encoding.AppendDecoded(nil, rows[index+1].Data[2*6:9*6])
+		require.Equal(t, column.Cast[uint32](expected), column.Cast[uint32](values))
+	}
 }
 
 type countingObject struct {
@@ -320,4 +339,22 @@ func BenchmarkCodec(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestSegmentOfAnEarlierSchemaIsPaddedAndOneOfALaterSchemaIsRefused(t *testing.T) {
+	runForEachCodec(t, func(t *testing.T, codec segment.Codec) {
+		for seed := range 60 {
+			earlier := columnartest.NewRandomSchema(columnartest.NewRandom(seed))
+			later, rows := columnartest.AddFields(earlier), newRows(seed, earlier, seed%20)
+			// The column of positions follows those of the fields.
+			padded := append(columnartest.PadRows(later, rows[:len(rows)-1]), rows[len(rows)-1])
+			files := encodeRows(t, codec, earlier, rows)
+			decoded, err := readRows(codec, later, files)
+			require.NoError(t, err)
+			require.Equal(t, columnartest.FormatRows(padded), columnartest.FormatRows(decoded), "seed %d", seed)
+			require.NoError(t, verifyFiles(codec, later, files))
+			_, err = codec.Open(earlier, encodeRows(t, codec, later, padded))
+			require.ErrorIs(t, err, format.ErrUnknownColumns)
+		}
+	})
 }

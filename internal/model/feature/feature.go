@@ -45,6 +45,8 @@ const (
 	PartitionedRuns
 	// OrderedLevels states that the levels of Search.probes have their groups best first, which saves a node their order.
 	OrderedLevels
+	// SparseSearch is sparse vector fields, BM25 functions and TEXT_MATCH.
+	SparseSearch
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -80,6 +82,7 @@ var definitions = []struct {
 	{Downgrade, "downgrade", 0},
 	{PartitionedRuns, "partitioned_runs", 0},
 	{OrderedLevels, "ordered_levels", 0},
+	{SparseSearch, "sparse_search", 3},
 }
 
 // GetSupported returns the features of this binary.

@@ -19,9 +19,9 @@ func FindField(schema *seguepb.Schema, fieldID uint32) *seguepb.Field {
 	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetId() == fieldID })
 }
 
-// FindFieldByName returns the field with the given name, or nil.
+// FindFieldByName returns the field with the given name, or nil. No name selects a hidden field.
 func FindFieldByName(schema *seguepb.Schema, name string) *seguepb.Field {
-	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetName() == name })
+	return findFirst(schema, func(field *seguepb.Field) bool { return field.GetName() == name && !IsHidden(field) })
 }
 
 // FindPrimaryKey returns the primary key field, which every valid schema has.
@@ -46,6 +46,39 @@ func findFirst(schema *seguepb.Schema, matches func(*seguepb.Field) bool) *segue
 // IsVector reports whether field holds dense vectors.
 func IsVector(field *seguepb.Field) bool {
 	return GetTypeProperties(field.GetType()).VectorKind == DenseVector
+}
+
+// IsSparse reports whether field holds sparse vectors, or is the output of a BM25 function.
+func IsSparse(field *seguepb.Field) bool {
+	return GetTypeProperties(field.GetType()).VectorKind == SparseVector
+}
+
+// IsSearchable reports whether field can be the field of a search. No filter can read such a field.
+func IsSearchable(field *seguepb.Field) bool {
+	return GetTypeProperties(field.GetType()).VectorKind != NoVector
+}
+
+// IsFunctionOutput reports whether field has no values of its own, so that clients neither write nor read it.
+func IsFunctionOutput(field *seguepb.Field) bool { return field.GetBm25Function() != nil }
+
+// GetMinGeneration returns the first generation whose servers know the type and the properties of field.
+func GetMinGeneration(field *seguepb.Field) uint32 {
+	if GetEncoding(field) != column.Float32 {
+		return 3
+	}
+	if IsSparse(field) || field.GetAnalyzer() != nil || IsAdded(field) {
+		return 3
+	}
+	return 1
+}
+
+// GetCollectionGeneration returns the first generation whose servers know every property of collection.
+func GetCollectionGeneration(collection *seguepb.CollectionRecord) uint32 {
+	generation := uint32(1)
+	for _, field := range collection.GetSchema().GetFields() {
+		generation = max(generation, GetMinGeneration(field))
+	}
+	return generation
 }
 
 // NewColumn returns an empty column with the layout of field.

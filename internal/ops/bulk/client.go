@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -142,10 +144,31 @@ type collection struct {
 	description *milvuspb.DescribeCollectionResponse
 	schema      *seguepb.Schema
 	key         *seguepb.Field
+	// partitionNames, unless it is empty, selects the rows that are read.
+	partitionNames []string
 }
 
 func (c *collection) getMetric(fieldName string) string {
 	return c.description.GetStatus().GetExtraInfo()[milvusapi.MetricInfoPrefix+fieldName]
+}
+
+// selectDatabase returns the context and the local name for the calls on the collection DATABASE.NAME, or NAME.
+func (c *client) selectDatabase(ctx context.Context, name string) (_ context.Context, localName string, err error) {
+	database, localName, isQualified := strings.Cut(name, ".")
+	if !isQualified {
+		return ctx, name, nil
+	}
+	// An earlier release could give a collection of the default database a name with a period.
+	response, err := callWithRetry(
+		ctx,
+		c,
+		c.service.HasCollection,
+		&milvuspb.HasCollectionRequest{CollectionName: name},
+	)
+	if response.GetValue() || err != nil && !isRefusal(err, milvusapi.ErrInvalid) {
+		return ctx, name, err
+	}
+	return metadata.AppendToOutgoingContext(ctx, milvusapi.DatabaseHeader, database), localName, nil
 }
 
 func (c *client) describeCollection(ctx context.Context, name string) (*collection, error) {
@@ -162,5 +185,7 @@ func (c *client) describeCollection(ctx context.Context, name string) (*collecti
 	if err != nil {
 		return nil, err
 	}
-	return &collection{description, decoded, schema.FindPrimaryKey(decoded)}, nil
+	// No file and no request has values of these fields.
+	decoded.Fields = slices.DeleteFunc(decoded.Fields, schema.IsFunctionOutput)
+	return &collection{description: description, schema: decoded, key: schema.FindPrimaryKey(decoded)}, nil
 }

@@ -28,6 +28,8 @@ const (
 // ExportOptions describes an export. A zero field selects its default.
 type ExportOptions struct {
 	Collection, Path string
+	// Partition selects the rows of one named partition.
+	Partition string
 	// Format defaults to that of the extension of Path.
 	Format Format
 	// VectorField is the field of a NumPy or fvecs file. The default is the only vector field.
@@ -64,8 +66,17 @@ func Export(
 		}
 	}
 	c := newClient(service, options.RetryTimeout, options.Observer)
+	if ctx, options.Collection, err = c.selectDatabase(ctx, options.Collection); err != nil {
+		return 0, err
+	}
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
+		return 0, err
+	}
+	if err := c.selectPartitions(ctx, source, options.Partition); err != nil {
+		return 0, err
+	}
+	if err := c.reportMaskedKeys(ctx, source); err != nil {
 		return 0, err
 	}
 	stored, err := c.readDefinition(ctx, source)
@@ -78,13 +89,14 @@ func Export(
 	}
 	writeRows := func(file *os.File) (err error) {
 		var output sink
+		fileSchema := widenSchema(source.schema)
 		switch format {
 		case Parquet:
-			output = newParquetSink(file, source.schema, definitionText)
+			output = newParquetSink(file, fileSchema, definitionText)
 		case JSONLines:
-			output = &jsonSink{file, source.schema}
+			output = &jsonSink{file, fileSchema}
 		default:
-			if output, err = newVectorSink(file, format, source.schema, options.VectorField); err == nil {
+			if output, err = newVectorSink(file, format, fileSchema, options.VectorField); err == nil {
 				c.reportNotice(
 					"%s holds one vector field in ascending key order, without the keys and other fields",
 					format,
@@ -156,6 +168,7 @@ func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (pa
 	if err := removeRepeatedKeys(e.source.schema, rows); err != nil {
 		return page{}, err
 	}
+	widenRows(e.source.schema, rows)
 	result.writeRows, err = e.output.encodeRows(rows)
 	return result, err
 }
@@ -214,6 +227,13 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 		if count, _ := strconv.Atoi(pair.GetValue()); pair.GetKey() == "row_count" {
 			expectedRowCount = max(count, 1)
 		}
+	}
+	if len(source.partitionNames) == 1 {
+		rowCount, err := c.countRows(ctx, source, "")
+		if err != nil {
+			return err
+		}
+		expectedRowCount = max(int(rowCount), 1)
 	}
 	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
 	e.pageRowCount.Store(firstPageRows)

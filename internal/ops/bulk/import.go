@@ -46,7 +46,9 @@ type ImportOptions struct {
 	Delimiter rune
 	// OpenBucket is called once for each bucket of the s3:// URLs in Paths.
 	OpenBucket func(name string) (objstore.Store, error)
-	// Create creates the collection, if it is absent, from the first file with a row or a stored schema.
+	// Partition receives the rows. The default is the default partition.
+	Partition string
+	// Create creates the collection, if it is absent, from the first file with a row or a stored schema, and Partition.
 	Create bool
 	// KeyField, Metric, ShardCount and VectorFields define a created collection, and must agree with any other.
 	KeyField, Metric string
@@ -144,6 +146,9 @@ func Import(
 		options.isNameFound[name] = &atomic.Bool{}
 	}
 	i := &importer{options: &options, client: newClient(service, options.RetryTimeout, options.Observer)}
+	if ctx, options.Collection, err = i.client.selectDatabase(ctx, options.Collection); err != nil {
+		return 0, err
+	}
 	i.inspectedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
 	i.columnPaths, i.scalarPaths, options.csvTypes = map[string][]string{}, map[string]bool{}, map[string]*csvColumnType{}
 	i.remote = &remoteFiles{options.OpenBucket, map[string]objstore.Store{}, map[string]int64{}}
@@ -154,6 +159,9 @@ func Import(
 		return 0, err
 	}
 	if err := i.prepareCollection(ctx); err != nil {
+		return 0, err
+	}
+	if err := i.preparePartition(ctx); err != nil {
 		return 0, err
 	}
 	i.writers, ctx = errgroup.WithContext(ctx)
@@ -230,13 +238,16 @@ func (i *importer) hasKeys(file *input) bool {
 }
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
-	hasKeys := i.hasKeys(file)
+	hasKeys, fileSchema := i.hasKeys(file), widenSchema(i.collection.schema)
 	nextTask := func(context.Context) (func() (decodedChunk, error), error) {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
-			builder := newRowBuilder(i.collection.schema, !hasKeys)
+			builder := newRowBuilder(fileSchema, !hasKeys)
 			builder.partitions = file.partitions
 			err := next.decodeRows(builder)
+			if err == nil {
+				err = narrowRows(i.collection.schema, builder.rows, builder.rowNumbers)
+			}
 			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
 			return decodedChunk{builder.rows, builder.rowNumbers, fraction, !hasKeys && !i.options.Replace}, err
 		}, err
@@ -361,6 +372,7 @@ func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest,
 	return &milvuspb.UpsertRequest{
 		CollectionName:  i.collection.description.GetCollectionName(),
 		SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
+		PartitionName:   i.options.Partition,
 		FieldsData:      fieldsData,
 		NumRows:         uint32(len(decoded.rowNumbers)),
 	}, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const dynamicFieldName = "$meta"
@@ -29,6 +30,10 @@ var milvusTypes = [...]schemapb.DataType{
 	schema.TypeJSON:   schemapb.DataType_JSON,
 	schema.TypeArray:  schemapb.DataType_Array,
 	schema.TypeVector: schemapb.DataType_FloatVector,
+	schema.TypeSparse: schemapb.DataType_SparseFloatVector,
+
+	schema.TypeFloat16Vector:  schemapb.DataType_Float16Vector,
+	schema.TypeBFloat16Vector: schemapb.DataType_BFloat16Vector,
 }
 
 func decodeType(milvusType schemapb.DataType) (seguepb.DataType, error) {
@@ -86,8 +91,6 @@ func CheckNewFieldName(name string) error {
 // decodeStoredSchema applies only the rules that the collections of every release satisfy.
 func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, error) {
 	switch {
-	case len(source.GetFunctions()) > 0:
-		return nil, newUnsupportedError("schema functions")
 	case len(source.GetStructArrayFields()) > 0:
 		return nil, newUnsupportedError("struct array fields")
 	case source.GetEnableNamespace():
@@ -120,7 +123,7 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 		if field.PrimaryKey {
 			keyCount++
 		}
-		if schema.IsVector(field) {
+		if schema.IsSearchable(field) {
 			vectorCount++
 		}
 		decoded.Fields = append(decoded.Fields, field)
@@ -144,7 +147,7 @@ func decodeStoredSchema(source *schemapb.CollectionSchema) (*seguepb.Schema, err
 	for index, field := range decoded.Fields {
 		field.Id = uint32(schema.FirstFieldID + index)
 	}
-	return decoded, nil
+	return decoded, decodeTextSettings(decoded, source)
 }
 
 func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
@@ -174,9 +177,7 @@ func decodeField(source *schemapb.FieldSchema) (*seguepb.Field, error) {
 		return nil, newInvalidError("only the primary key can have auto_id")
 	case len(source.GetIndexParams()) > 0:
 		return nil, newUnsupportedError("index_params in a schema; pass them to CreateIndex")
-	case source.GetIsFunctionOutput():
-		return nil, newUnsupportedError("schema functions (is_function_output)")
-	case dataType == schema.TypeVector && field.Nullable:
+	case schema.IsSearchable(field) && field.Nullable:
 		return nil, newUnsupportedError("nullable vector fields")
 	case len(field.Description) > maxAttributeBytes:
 		return nil, newInvalidError(
@@ -208,7 +209,7 @@ func decodeTypeParameters(field *seguepb.Field, source *schemapb.FieldSchema) (e
 		return uint32(size), err
 	}
 	switch field.Type {
-	case schema.TypeVector:
+	case schema.TypeVector, schema.TypeFloat16Vector, schema.TypeBFloat16Vector:
 		field.Dimension, err = parseSize("dim", maxDimension)
 	case schema.TypeArray:
 		if field.ElementType, err = decodeType(
@@ -313,16 +314,20 @@ func encodeDefaultValue(field *seguepb.Field) *schemapb.ValueField {
 	return value
 }
 
-// encodeSchema returns the schema as clients see it, without the dynamic field.
+// encodeSchema returns the schema as clients see it, without the dynamic field and the hidden ones.
 func encodeSchema(collection *Collection) *schemapb.CollectionSchema {
 	encoded := &schemapb.CollectionSchema{
-		Name:        collection.GetName(),
+		Name:        catalog.GetLocalName(collection),
 		Description: string(getAttribute(collection, descriptionKey)),
-		DbName:      defaultDatabase,
+		DbName:      catalog.FormatDatabaseName(collection.GetDatabase()),
+		Functions:   encodeFunctions(getSchema(collection)),
 	}
 	for _, field := range getSchema(collection).GetFields() {
 		if field.GetDynamic() {
 			encoded.EnableDynamicField = true
+			continue
+		}
+		if schema.IsHidden(field) {
 			continue
 		}
 		described := encodeField(field)
@@ -340,16 +345,17 @@ func encodeField(field *seguepb.Field) *schemapb.FieldSchema {
 		}
 	}
 	return &schemapb.FieldSchema{
-		FieldID:        int64(field.GetId()),
-		Name:           field.GetName(),
-		Description:    field.GetDescription(),
-		DataType:       milvusTypes[field.GetType()],
-		ElementType:    milvusTypes[field.GetElementType()],
-		TypeParams:     toPairs(parameters),
-		IsPrimaryKey:   field.GetPrimaryKey(),
-		AutoID:         field.GetAutoId(),
-		IsPartitionKey: field.GetPartitionKey(),
-		Nullable:       field.GetNullable(),
-		DefaultValue:   encodeDefaultValue(field),
+		FieldID:          int64(field.GetId()),
+		Name:             field.GetName(),
+		Description:      field.GetDescription(),
+		DataType:         milvusTypes[field.GetType()],
+		ElementType:      milvusTypes[field.GetElementType()],
+		TypeParams:       toPairs(parameters),
+		IsPrimaryKey:     field.GetPrimaryKey(),
+		AutoID:           field.GetAutoId(),
+		IsPartitionKey:   field.GetPartitionKey(),
+		Nullable:         field.GetNullable(),
+		DefaultValue:     encodeDefaultValue(field),
+		IsFunctionOutput: schema.IsFunctionOutput(field),
 	}
 }

@@ -10,6 +10,10 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const (
@@ -25,6 +29,16 @@ const (
 type searchArguments struct {
 	filter, placeholderGroup []byte
 	guaranteeTimestamp       uint64
+}
+
+// appendDatabaseField appends the database of a call's metadata as db_name, which that of the request then overrides.
+func appendDatabaseField(template []byte, headerValues []string) []byte {
+	const databaseNumber = 2
+	database := parseDatabaseHeader(headerValues)
+	if database == "" {
+		return template
+	}
+	return protowire.AppendString(protowire.AppendTag(template, databaseNumber, protowire.BytesType), database)
 }
 
 // splitSearchRequest appends all other fields of encoded to template. The arguments alias encoded.
@@ -94,8 +108,11 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	if proto.Unmarshal(encoded, request) != nil || checkMessage(request) != nil || checkSearchFeatures(request) != nil {
 		return nil
 	}
+	database := catalog.ParseDatabaseName(request.GetDbName())
+	request.CollectionName = catalog.QualifyName(database, request.GetCollectionName())
 	collection := backend.PeekCollection(request.GetCollectionName())
-	if collection == nil || checkReadable(collection, request.GetPartitionNames()) != nil {
+	if collection == nil || collection.GetDatabase() != database ||
+		checkNotReleased(collection) != nil {
 		return nil
 	}
 	t := &searchTemplate{encoded: encoded, request: request}
@@ -104,6 +121,9 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 	}
 	if t.plan.parameters.iterator.isIterator || t.plan.parameters.grouping.fieldName != "" ||
 		t.plan.search.Offset > 0 || t.plan.output.hasRedundantKeys() {
+		return nil
+	}
+	if schema.IsSparse(t.plan.search.Field) {
 		return nil
 	}
 	vector := make([]byte, 4*t.plan.search.Field.GetDimension())
@@ -125,7 +145,7 @@ func (t *searchTemplate) fillSearch(
 	search.Strong = isStrongLevel(t.plan.collection, t.request, arguments.guaranteeTimestamp)
 	vector, hasPrefix := bytes.CutPrefix(arguments.placeholderGroup, t.vectorPrefix)
 	if hasPrefix && len(vector) == 4*int(search.Field.GetDimension()) {
-		search.Vectors, err = checkQueryVectors(search.Field, vector)
+		search.Vectors, err = checkQueryVectors(search.Field, column.Cast[float32](vector))
 	} else {
 		search.Vectors, err = decodeQueryVectors(search.Field, arguments.placeholderGroup)
 	}

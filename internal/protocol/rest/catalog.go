@@ -55,7 +55,7 @@ func (c *call) describeCollection(ctx context.Context, parameters *collectionPar
 		"description":        response.Schema.Description,
 		"autoId":             hasAutoID,
 		"fields":             fields,
-		"functions":          []object{},
+		"functions":          describeFunctions(response.Schema.Functions),
 		"indexes":            indexes,
 		"aliases":            append([]string{}, response.Aliases...),
 		"load":               state.State.String(),
@@ -79,6 +79,9 @@ func describeField(field *schemapb.FieldSchema) object {
 		"clusteringKey": false,
 		"autoId":        field.AutoID,
 		"nullable":      field.Nullable,
+	}
+	if field.IsFunctionOutput {
+		description["isFunctionOutput"] = true
 	}
 	if field.DataType == schemapb.DataType_Array {
 		description["elementType"] = field.ElementType.String()
@@ -318,31 +321,4 @@ func (c *call) describeAlias(ctx context.Context, parameters *aliasParameters) (
 func (c *call) listAliases(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
 	response, err := c.server.ListAliases(ctx, &milvuspb.ListAliasesRequest{CollectionName: parameters.CollectionName})
 	return returnNames(response.GetAliases(), err)
-}
-
-func (c *call) listPartitions(ctx context.Context, parameters *collectionParameters) (memberWriter, error) {
-	response, err := c.server.ShowPartitions(
-		ctx,
-		&milvuspb.ShowPartitionsRequest{CollectionName: parameters.CollectionName},
-	)
-	return returnNames(response.GetPartitionNames(), err)
-}
-
-func (c *call) hasPartition(
-	ctx context.Context,
-	parameters *struct{ CollectionName, PartitionName string },
-) (memberWriter, error) {
-	response, err := c.server.HasPartition(
-		ctx,
-		&milvuspb.HasPartitionRequest{
-			CollectionName: parameters.CollectionName,
-			PartitionName:  parameters.PartitionName,
-		},
-	)
-	return returnData(object{"has": response.GetValue()}, err)
-}
-
-func (c *call) listDatabases(ctx context.Context, _ *struct{}) (memberWriter, error) {
-	response, err := c.server.ListDatabases(ctx, &milvuspb.ListDatabasesRequest{})
-	return returnNames(response.GetDbNames(), err)
 }

@@ -25,8 +25,9 @@ type fieldDefinition struct {
 }
 
 type schemaDefinition struct {
-	Fields []fieldDefinition
-	AutoID bool
+	Fields    []fieldDefinition
+	Functions []functionDefinition
+	AutoID    bool
 	// EnabledDynamicField is the spelling in the Milvus manual's examples.
 	EnableDynamicField, EnabledDynamicField *bool
 }
@@ -144,6 +145,13 @@ func (p *createParameters) buildRequest() (request *milvuspb.CreateCollectionReq
 		}
 		schema.Fields = append(schema.Fields, field)
 	}
+	for _, definition := range p.Schema.Functions {
+		function, err := definition.convertToSchema()
+		if err != nil {
+			return nil, err
+		}
+		schema.Functions = append(schema.Functions, function)
+	}
 	request = &milvuspb.CreateCollectionRequest{CollectionName: p.CollectionName, Properties: p.Properties.listPairs()}
 	for _, pair := range p.Params.listPairs() {
 		switch pair.Key {
@@ -207,6 +215,23 @@ func (c *call) createCollection(ctx context.Context, parameters *createParameter
 		return nil, newPartialError("the collection was created, but not loaded", err)
 	}
 	return returnEmpty(nil, nil)
+}
+
+type addFieldParameters struct {
+	CollectionName string
+	Schema         fieldDefinition
+}
+
+func (c *call) addField(ctx context.Context, parameters *addFieldParameters) (memberWriter, error) {
+	field, err := parameters.Schema.convertToSchema(false)
+	if err != nil {
+		return nil, fmt.Errorf("field %.255q: %w", parameters.Schema.FieldName, err)
+	}
+	request := &milvuspb.AddCollectionFieldRequest{CollectionName: parameters.CollectionName}
+	if request.Schema, err = proto.Marshal(field); err != nil {
+		return nil, err
+	}
+	return returnEmpty(c.server.AddCollectionField(ctx, request))
 }
 
 // newPartialError returns the failure of a step that follows one with an effect.

@@ -105,8 +105,9 @@ type executor struct {
 	views    []*shard.View
 	request  *seguepb.ReadRequest
 	response *seguepb.ReadResponse
-	schema   *seguepb.Schema
-	program  *filter.Program
+	// schema is the earliest of the views.
+	schema  *seguepb.Schema
+	program *filter.Program
 	// binding records the use of indexes.
 	binding *nodeindex.Binding
 	// After the checkpoint has stopped, the results of each stage are incomplete.
@@ -192,7 +193,9 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	if e.request.GetCount() && e.request.GetSearch() != nil {
 		return newInvalidError("count and search are both set")
 	}
-	e.schema = e.views[0].GetSchema()
+	e.schema = slices.MinFunc(e.views, func(left, right *shard.View) int {
+		return cmp.Compare(left.GetSchema().GetEpoch(), right.GetSchema().GetEpoch())
+	}).GetSchema()
 	if err := errors.Join(e.listRanges(), e.listOutputs()); err != nil {
 		return err
 	}
@@ -216,8 +219,10 @@ func (e *executor) execute(ctx context.Context) (err error) {
 
 	switch {
 	case e.request.GetCount():
-		e.executeCount(hasKeys)
-		return cmp.Or(e.checkpoint.Err(), e.residency.checkSelection())
+		if e.executeCount(hasKeys); e.request.GetTermStatistics() != nil {
+			err = e.computeTermStatistics()
+		}
+		return cmp.Or(err, e.checkpoint.Err(), e.residency.checkSelection())
 	case e.request.GetSearch() != nil:
 		err = e.executeSearch(hasKeys)
 	case hasKeys:

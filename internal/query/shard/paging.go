@@ -7,7 +7,6 @@ import (
 
 	"github.com/segue-db/segue/internal/base/paging"
 	"github.com/segue-db/segue/internal/base/preempt"
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
@@ -30,7 +29,7 @@ func requestHugePages(ctx context.Context, data []byte) {
 // advisePaging tells the kernel how searches read the parts of a new segment that are not resident.
 func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if !areResident(segment.ranges[filter.GetColumnIndex(l.config.Schema, reference.GetFieldId())].index) {
+		if !areResident(segment.ranges[filter.GetColumnIndex(l.getSchema(), reference.GetFieldId())].index) {
 			requestHugePages(ctx, l.next.files.getData(reference.GetFile()))
 		}
 	}
@@ -43,9 +42,9 @@ func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 		}
 		for _, page := range source.Vectors.Pages {
 			if hasRefiner {
-				paging.MarkCold(column.Cast[byte](page))
+				paging.MarkCold(page)
 			} else {
-				requestHugePages(ctx, column.Cast[byte](page))
+				requestHugePages(ctx, page)
 			}
 		}
 	}

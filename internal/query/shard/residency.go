@@ -48,9 +48,7 @@ func (s *RowSet) getPriority(columnIndex int) filecache.Priority {
 func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) []*filecache.Range {
 	values := &s.Table.Columns[columnIndex]
 	parts, locations := [][]byte{values.Data}, [][]byte{values.Nulls, column.Cast[byte](values.Offsets)}
-	for _, page := range s.Vectors[columnIndex].Vectors.Pages {
-		parts = append(parts, column.Cast[byte](page))
-	}
+	parts = append(parts, s.Vectors[columnIndex].Vectors.Pages...)
 	priority := s.getPriority(columnIndex)
 	if priority == filecache.IndexPriority {
 		return filecache.FindRanges(files, priority, append(parts, locations...)...)
@@ -69,7 +67,7 @@ func (l *loader) copySearchedRanges(ctx context.Context, added *openSegment) {
 	for columnIndex, ranges := range added.ranges {
 		var useTime time.Time
 		for _, previous := range l.start.segments {
-			for _, r := range previous.ranges[columnIndex].values {
+			for _, r := range previous.getValueRanges(columnIndex) {
 				if r.GetUseTime().After(useTime) {
 					useTime = r.GetUseTime()
 				}
@@ -111,5 +109,13 @@ func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
 
 // needsVerification reports whether the values of a column that were read before the call can be damaged.
 func (s *RowSet) needsVerification(columnIndex int) bool {
-	return s.segment != nil && !areResident(s.segment.ranges[columnIndex].values)
+	return s.segment != nil && !areResident(s.segment.getValueRanges(columnIndex))
+}
+
+// getValueRanges accepts a column that was added after the segment's load.
+func (s *openSegment) getValueRanges(columnIndex int) []*filecache.Range {
+	if columnIndex >= len(s.ranges) {
+		return nil
+	}
+	return s.ranges[columnIndex].values
 }

@@ -101,6 +101,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.upgrader = &upgrader{keeper: c.keeper, scheduler: t.scheduler, listRegistrations: c.registry.ListNodes}
 	t.editor = newCatalogEditor(mirror, t.scheduler, c.runLogBarrier)
+	t.editor.keeper = c.keeper
 	mirror.SetLossMarkListener(t.editor.tryConfirmLossMarks)
 	t.ctx, t.end = context.WithCancelCause(ctx)
 	c.logger.Info("leading", "epoch", mirror.Epoch())
@@ -111,6 +112,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.editor.runPurges(t.ctx) })
 	t.running.Go(func() { t.editor.runMissingBarriers(t.ctx) })
 	t.running.Go(func() { t.editor.runCreationCompletions(t.ctx) })
+	t.running.Go(func() { t.editor.runExpiry(t.ctx) })
 	t.running.Go(func() { t.end(t.waitForLeaderFault()) })
 	t.running.Go(t.probeWrites)
 	t.running.Go(t.probePorts)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,10 @@ func newInvalidError(message string, arguments ...any) error {
 }
 
 func validateName(subject, name string) error {
+	if database, localName, isQualified := strings.Cut(name, "."); isQualified && len(database) <= maxNameLength &&
+		!catalog.IsReservedName(name) {
+		name = localName
+	}
 	if name == "" || len(name) > maxNameLength {
 		return newInvalidError("the %s name has %d bytes, expected 1 to %d", subject, len(name), maxNameLength)
 	}
@@ -126,6 +131,15 @@ func validateSchema(collectionSchema *seguepb.Schema) error {
 		}
 		if schema.IsVector(field) && (field.GetDimension() == 0 || field.GetNullable()) {
 			return newInvalidError("vector field %q needs a positive dimension and must not be nullable", name)
+		}
+		if function := field.GetBm25Function(); function != nil {
+			input := schema.FindField(collectionSchema, function.GetInputFieldId())
+			if !schema.IsSparse(field) || input.GetType() != schema.TypeString || input.GetAnalyzer() == nil {
+				return newInvalidError(
+					"BM25 field %q must be a sparse vector whose input is a string with an analyzer",
+					name,
+				)
+			}
 		}
 		if !field.GetPrimaryKey() {
 			continue

@@ -1,7 +1,7 @@
 // Command go checks a cluster with the unmodified Milvus Go client: go ADDRESS COLLECTION. It repeats a step of
 // writes and checked reads until its standard input closes, and prints a line after each step.
-// With the first argument write-commands, it runs the writes of its standard input instead, and with keyed-writes,
-// those of runKeyedWrites.
+// With the first argument write-commands, it runs the writes of its standard input instead, with keyed-writes,
+// those of runKeyedWrites, and with field-types, runFieldTypes.
 package main
 
 import (
@@ -173,12 +173,9 @@ func (w *workload) checkCatalogCalls(ctx context.Context) {
 	}
 	counts := requireSuccess(w.client.Query(ctx, milvusclient.NewQueryOption(alias).WithOutputFields("count(*)")))
 	requireKeys("count", getIntegers(counts.GetColumn("count(*)")), []int64{int64(len(w.liveKeys))})
-	if err := w.client.CreatePartition(
-		ctx,
-		milvusclient.NewCreatePartitionOption(w.collection, "other"),
-	); err == nil ||
-		!strings.Contains(err.Error(), "CreatePartition") {
-		log.Panicf("CreatePartition returned %v, expected an error that names the call", err)
+	err := w.client.CreateResourceGroup(ctx, milvusclient.NewCreateResourceGroupOption("other"))
+	if err == nil || !strings.Contains(err.Error(), "CreateResourceGroup") {
+		log.Panicf("CreateResourceGroup returned %v, expected an error that names the call", err)
 	}
 	requireNoError(w.client.DropAlias(ctx, milvusclient.NewDropAliasOption(alias)))
 	requireNoError(w.client.DropCollection(ctx, milvusclient.NewDropCollectionOption(w.collection)))
@@ -197,6 +194,12 @@ func main() {
 	switch os.Args[1] {
 	case "write-commands":
 		runWriteCommands(os.Args[2], os.Args[3])
+		return
+	case "field-types":
+		runWithTimeout(func(ctx context.Context) { runFieldTypes(ctx, os.Args[2], os.Args[3]) })
+		return
+	case "schema-changes":
+		runWithTimeout(func(ctx context.Context) { runSchemaChanges(ctx, os.Args[2], os.Args[3]) })
 		return
 	case "keyed-writes":
 		runKeyedWrites(os.Args[2], os.Args[3])
