@@ -24,6 +24,7 @@ The last training took 118 s, of which 92 s were 100,000 reads of 16 KiB, 48 at 
 - **Training.** A sample whose reads would start less than 256 KiB apart is read in ranges of 4 MiB. After 30 s a second, idle worker repeats the training, and the first result is used. Neither was timed on separate machines.
 
 Earlier releases read a partitioned run as ordinary segments. Their split gives both children all segments, and rewrites the foreign ones to nothing. Their repair may refuse to identify a shard that has split twice.
+d58eb88 served and split 600,000 partitioned rows with exact counts, but into 11 shards where 4 were due: until a replica reports the foreign rows as dead, it counts them as live. So a split after a rollback can make up to four times the shards.
 
 | Option | Result |
 | --- | --- |
