@@ -146,19 +146,27 @@ Each variant ran all simulation tests with 12 to 60 seeds.
 | They never count. | The starved proxy refused 21,000 reads after a burst of 8 s, in 5 of 12 seeds. | The same. |
 | A surge starts at a ratio of 1.5 to 1.6. | A proxy measures the ratio of its own share. Each value refused reads at 1.5 in 10 to 18% of the seeds, or missed a surge of 1.8 in up to 35%. | 2. Steep growth keeps the answers fast without that verdict. |
 | Steep growth may start behind a long queue. | That proxy gave up its share for no gain in latency. | Only below 0.2 s. |
-| A surge needs 0.3 s at its ratio. | A loss of 80% of the capacity for 0.3 s then refused no read instead of 3,025. But the tests with retries failed for 21 and 33 of 40 seeds, instead of 10 and 3. | Dropped. Such a slowdown, as at the first filter on a field, still causes a few hundred retries. |
+| A surge is refused as soon as it is measured. | A loss of 80% of the capacity for 0.3 s refused 3,025 reads, and the first second of a quarter of `headline` had 310 retries. | Its excess is suspended for 0.25 s first. Alone, that made the tests with retries fail for half of the seeds or more. |
+| Deferred retries do not count for the turns. | The proxy that left a surge first took the other's share, whose retries then failed. | They count. |
+| Only the read limit bounds the suspended reads. | At 4 times the capacity on 4 connections, they filled all 4,096 streams of each. The clients queued everything, and 136 of 401 strong searches timed out. | An overload is sustained once a connection is three quarters full. |
 
 The committed tests have one seed. With 40, the failing seeds are:
 
 | Test | Before | After |
 | --- | --- | --- |
-| No refusal in a stall or burst | 3, with the weaker test | 1, with both |
+| No refusal in a stall or burst | 3, with the weaker test | 0, with both; 1 in the new test of a slowdown |
 | p99 of 50 ms at 1.8 times the capacity: only one proxy detects the growth, and the other keeps a queue of 0.1 s | 8 | 8 |
-| No failure after retries, in an overload of seconds | 18 | 10 |
+| No failure after retries, in an overload of seconds | 18 | 2 |
 | The same in a slight overload after a surge | 6 | 3 |
 | Others | 1 | 1 |
 
 The price is the excess's own wait: up to 9 s, where one queue would give every read of a burst of 1.3 times for 8 s at most 2.4 s. A burst whose backlog stays below 0.45 s is unchanged.
+
+The small `overload` on 6 cores of a busy host cannot meet the targets. In one pair, 5ea03d1 and this design had a goodput of 102% and 97%, an admitted p99 of 73 and 71 ms, and 8.8 and 7.5 times the other collection's p99.
+An earlier pair had 107% and 80% of very different capacities, at 4,025 and 4,243 answers/s.
+
+Calls that a connection's reader has no time for now start in batches, whose refusals share a packet. With a proxy of one core at 4 times the capacity, the slowest strong search took 249 ms, against 540 ms on 5ea03d1 (one run each).
+With one core fewer for the client, it had taken 9.8 s on 5ea03d1, so a saturated client probably caused the delays in the first limit below.
 
 ## Limits
 
@@ -176,7 +184,7 @@ The price is the excess's own wait: up to 9 s, where one queue would give every 
 A proxy has one queue for each collection's light reads, strong reads and scans. Each limits its running reads. The others wait, before they cost any ranking or call.
 
 - The limit starts at 64. It rises while reads wait, and falls, to at least 8, while the query nodes report queues that never empty. It also returns to 64 while reads that have their turn wait for one of the proxy's cores.
-- One more read runs for every 4 new ones that wait, up to 4 times the square root of their number, so the proxy with the longest queue gets the largest share of the nodes.
+- One more read runs for every 4 that wait, up to 4 times the square root of their number, so the proxy with the longest queue gets the largest share of the nodes.
 - A read that has no replica to ask, or whose last one has been silent for 1 s, does not count.
 - After a queue has been nonempty for 100 ms, its calls are hedged only if their node has been silent for 250 ms.
 
@@ -187,7 +195,7 @@ A proxy has one queue for each collection's light reads, strong reads and scans.
 | *Steep* growth: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms, while the queue takes under 0.2 s | The queue is cut to half of the limit until the ratio is below 1.3. The rest is excess, and the other answers stay fast. |
 
 Excess reads are *suspended*. They return to the queue, in the order of arrival, when it has clearly shrunk. They are refused, with all further excess, if the overload is *sustained*: the queue has grown for 9 s,
-the ratio is clearly over 2 (a *surge*), or the collection has half of `--max-concurrent-reads`. A read whose timeout ends before those 9 s waits in order instead.
+the ratio has been clearly over 2 for 0.25 s (a *surge*), the collection has half of `--max-concurrent-reads`, or the connection has 3,072 calls. A read whose timeout ends before those 9 s waits in order instead.
 
 A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
 An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.

@@ -67,3 +67,17 @@ All but the last, concurrent, with a million rows. The new proxy also had its he
 
 Three ideas were not built, because the profile bounds their gain. A plan made once saves the rotation, the code table and the filter's compilation on five nodes, which is 24 µs, but must send their results. An own parser of header blocks saves 4 µs.
 Ranking a batch together saves only the 2 µs of the centers, because each query scores its own groups. A search already makes one call for the shards that share their nodes, and a node of `headline` has one shard.
+
+## 60 query nodes
+
+One whole upgrade each on the 6 cores, with 2 proxies. Neither had a failed search, a retry or a violation. The host's load sets their latencies.
+
+| | Rows | Searches/s | Restart, s | Worst window, ms | Nodes and proxies in the baseline, µs per search |
+| --- | --- | --- | --- | --- | --- |
+| `pangolin` | 600,000 | 900 | 31 | 115 | 2,863 and 486 |
+| `double` | 1,500,000 | 2,500 | 9 | 100 | 891 and 272 |
+
+The 87 idle processes of `pangolin` use 0.45 cores. In a profile of 5ea03d1 at 1,500 searches/s, the nodes took 2,450 µs, of which 1,540 were in `ivf`: 100 µs per call for a shard of 66,000 rows.
+Polls of the memory usage took 0.1 cores in all, and keepalives nothing measurable. So the cost of many nodes is the index's fixed cost per call.
+
+An expensive light read is hedged once its node has sent no keepalive for 15 ms, which is a fifth of the usual progress. That was left as it is.

@@ -26,6 +26,7 @@ type SearchCaller interface {
 	GetContext() context.Context
 	// IsCanceled is cheaper than the error of GetContext, and ignores the deadline.
 	IsCanceled() bool
+	IsConnectionNearlyFull() bool
 	// FinishSearch is called once, and followed by Flush unless StartSearch itself calls it. Several responses may be
 	// finished first, to share a packet.
 	FinishSearch(result SearchResult, err error)

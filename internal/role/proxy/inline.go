@@ -18,7 +18,7 @@ const (
 )
 
 // inlineSearch is the part of a read that has no goroutine. The thread that has read the request starts the calls,
-// and the one that reads the last response answers the client. The runQueue continues it after a wait for
+// and the one that reads the last response answers the client. slotLoop.runnable continues it after a wait for
 // its turn or for a timer.
 type inlineSearch struct {
 	// loop is nil for any other read.
@@ -44,7 +44,7 @@ func (b backend) StartSearch(
 		caller.FinishSearch(milvusapi.SearchResult{}, err)
 		return true
 	}
-	r.loop, r.caller = b.slots, caller
+	r.loop, r.caller, r.connection = b.slots, caller, caller
 	switch isWaiting, err := r.enterQueue(); {
 	case err != nil:
 		r.finishSearch(err)
@@ -53,6 +53,20 @@ func (b backend) StartSearch(
 		r.startInlineCalls()
 	}
 	return true
+}
+
+// continueSearches does not block. The answers for one client connection share a packet.
+func continueSearches(searches []*read) {
+	var storage [maxHeldReads]milvusapi.SearchCaller
+	callers := storage[:0]
+	for _, search := range searches {
+		if caller := search.continueInline(); caller != nil {
+			callers = append(callers, caller)
+		}
+	}
+	for _, caller := range callers {
+		caller.Flush()
+	}
 }
 
 // continueInline runs an inline search until it must wait, without blocking. The caller must own r. It returns the
@@ -83,7 +97,7 @@ func (r *read) dispatchInline(now time.Duration) milvusapi.SearchCaller {
 		return r.finishSearch(err)
 	}
 	if !r.loop.suspendSearch(r, min(wakeTime, r.deadline, r.firstCallTime+maxInlineDuration)) {
-		r.loop.runnable.addSearch(r)
+		r.loop.runnable.AddJob(r)
 	}
 	return nil
 }

@@ -233,3 +233,27 @@ func TestInlineSearchesWaitForTheirTurnWithoutGoroutinesAndACanceledOneMakesNoCa
 	require.Eventually(t, func() bool { return port.backend.inFlight.GetUsed() == 0 }, testTimeout, time.Millisecond)
 	assert.EqualValues(t, searchCount, nodes[0].requestCount.Load())
 }
+
+// A client sends no further call, strong or of another collection, while its connection has 4,096 open ones.
+func TestSuspendedSearchesAreRefusedBeforeTheyFillTheirConnection(t *testing.T) {
+	const searchCount = 4096
+	port := startSearchPort(t, makeCollection(startNodes(t, 1)))
+	queue, release := port.occupyTurns()
+	queue.mutex.Lock()
+	queue.rates.isSteep, queue.overload.startTime = true, readClock()+time.Hour
+	queue.mutex.Unlock()
+	var clients sync.WaitGroup
+	var refusalCount atomic.Int64
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+	defer cancel()
+	for index := range searchCount {
+		clients.Go(func() {
+			if _, err := port.sendSearch(ctx, 1, float32(index)); status.Code(err) == codes.Unavailable {
+				refusalCount.Add(1)
+			}
+		})
+	}
+	assert.Eventually(t, func() bool { return refusalCount.Load() > searchCount/2 }, testTimeout, time.Millisecond)
+	release()
+	clients.Wait()
+}

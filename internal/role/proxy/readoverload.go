@@ -3,7 +3,7 @@ package proxy
 import "time"
 
 const (
-	// An overload is a burst unless it is a surge, has lasted for maxBurstDuration, or has filled its share of the memory.
+	// An overload is a burst unless it is a surge, has lasted for maxBurstDuration, or a read exceeds its share.
 	maxBurstDuration = 9 * time.Second
 	// A read is suspended only if it has minResumeTime left at the end of the longest burst.
 	minResumeTime = 500 * time.Millisecond

@@ -190,7 +190,7 @@ func (q *readQueue) shortenLocked(now time.Duration) {
 
 // getTurnCountLocked returns the number of reads that may run. In steep growth, the nodes' queues must stay short too.
 func (q *readQueue) getTurnCountLocked() int {
-	waitingCount := q.waiting.undeferredCount
+	waitingCount := q.waiting.Len()
 	if !q.rates.isSteep {
 		waitingCount += q.suspended.Len()
 	}

@@ -141,6 +141,16 @@ func TestBurstOfEightSecondsRefusesNoRead(t *testing.T) {
 	}
 }
 
+func TestShortLossOfMostOfTheCapacityRefusesNoRead(t *testing.T) {
+	s := newSimulation(t, 2, 6, 10_000)
+	s.runFor(time.Second, 0.8)
+	s.getSpeed = func(int) float64 { return 0.2 }
+	slowdown := s.runFor(250*time.Millisecond, 0.8)
+	s.getSpeed = func(int) float64 { return 1 }
+	recovery := s.runFor(3*time.Second, 0.8)
+	assert.Zero(t, slowdown.refusalCount+slowdown.failureCount+recovery.refusalCount)
+}
+
 func TestStallOrShortBurstRefusesNoRead(t *testing.T) {
 	s := newSimulation(t, 2, 6, 2000)
 	periods := []*simulatedPeriod{

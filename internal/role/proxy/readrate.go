@@ -13,6 +13,8 @@ const (
 	// exceeds steepEndRatio.
 	steepStartRatio, surgeStartRatio, steepEndRatio = 1.4, 2, 1.3
 	deviationCount                                  = 4
+	// A busy host or an index build can halve the capacity for less than minSurgeDuration.
+	minSurgeDuration = 250 * time.Millisecond
 	// Growth that is no surge counts as steep only if it is detected while the queue takes under maxSteepStartWait.
 	maxSteepStartWait = 200 * time.Millisecond
 	// Either begins only while reads wait for less than maxNodeWait on the nodes. Otherwise this proxy or another has a
@@ -44,6 +46,8 @@ type rateMeter struct {
 	// startCapacity is the completion rate per second at the start of the steep growth. Later, a proxy with a long queue may
 	// take this one's share of the nodes, which must not prolong it.
 	startCapacity float64
+	// surgeStartTime is when the ratio first exceeded surgeStartRatio in this steep growth, or 0.
+	surgeStartTime time.Duration
 
 	startTime time.Duration
 	current   rateWindow
@@ -72,9 +76,15 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime
 		m.isSteep = m.exceedsRatio(steepStartRatio, 0) &&
 			float64(waitingCount) < m.startCapacity*maxSteepStartWait.Seconds()
 	}
-	m.isSurge = m.isSurge || m.exceedsRatio(surgeStartRatio, minCapacity)
-	continues := slices.ContainsFunc(m.recent[:], m.continuesGrowth)
-	m.isSteep, m.isSurge = (m.isSteep || m.isSurge) && continues, m.isSurge && continues
+	if m.surgeStartTime == 0 && m.exceedsRatio(surgeStartRatio, minCapacity) {
+		m.isSteep, m.surgeStartTime = true, now
+	}
+	if m.surgeStartTime != 0 && now-m.surgeStartTime >= minSurgeDuration && m.continuesGrowth(m.recent[0]) {
+		m.isSurge = true
+	}
+	if !slices.ContainsFunc(m.recent[:], m.continuesGrowth) {
+		m.isSteep, m.isSurge, m.surgeStartTime = false, false, 0
+	}
 }
 
 // exceedsRatio reports whether the arrivals exceed ratio times the completions in each recent window, and clearly in all.

@@ -21,7 +21,8 @@ type queueTicket struct {
 	waiter     ticketWaiter
 	state      ticketState
 	isDeferred bool
-	// exceedsShare is set if the collection has half of Config.MaxConcurrentReads. The rest is for reads that are no excess.
+	// exceedsShare is set if the collection has half of Config.MaxConcurrentReads, or the client's connection is nearly full.
+	// The rest of either is for the calls that are no excess.
 	exceedsShare bool
 	// index is the position in heap, and sequence the order of arrival.
 	heap     *ticketHeap

@@ -16,9 +16,13 @@ func (r *read) getQueue() *readQueue { return &r.admittedRoute.queues[r.class] }
 // any other read must call waitForTurn.
 func (r *read) enterQueue() (isWaiting bool, err error) {
 	queue := r.getQueue()
-	isRetry := queue.backlogStart.Load() != 0 && r.reader.refusedReads.takeHash(r.hashRequest())
+	isRetry := false
+	if queue.backlogStart.Load() != 0 {
+		isRetry = r.reader.refusedReads.takeHash(r.hashRequest())
+		r.ticket.exceedsShare = r.admittedRoute.readWeight.Load() > r.reader.inFlight.Capacity/2 ||
+			r.connection != nil && r.connection.IsConnectionNearlyFull()
+	}
 	r.ticket.waiter = r
-	r.ticket.exceedsShare = r.admittedRoute.readWeight.Load() > r.reader.inFlight.Capacity/2
 	r.isInQueue = true
 	isWaiting, err = queue.addRead(&r.ticket, isRetry, readClock(), r.deadline)
 	if err != nil {
@@ -40,7 +44,7 @@ func (r *read) hashRequest() uint64 {
 
 func (r *read) notifyWaitEnd() {
 	if r.loop != nil {
-		r.loop.runnable.addSearch(r)
+		r.loop.runnable.AddJob(r)
 	} else {
 		syncutil.Notify(r.wake)
 	}

@@ -22,7 +22,7 @@ import (
 
 const (
 	// maxInlineDuration bounds the time for which a thread starts calls before it waits again. Further calls start
-	// on goroutines, so that a busy connection can use several processors.
+	// in Server.inlineCalls, so that a busy connection can use several processors.
 	maxInlineDuration = time.Millisecond
 	maxPooledBytes    = 256 << 10
 )
@@ -94,6 +94,14 @@ func (c *Call) IsCanceled() bool {
 	return c.isClosed
 }
 
+// IsConnectionNearlyFull reports whether three quarters of the streams of the call's connection are in use. At the limit,
+// all further calls wait in the client.
+func (c *Call) IsConnectionNearlyFull() bool {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	return len(c.session.calls) > maxStreams*3/4
+}
+
 // GetContext returns the context of the call, with its deadline and its metadata.
 func (c *Call) GetContext() context.Context {
 	headers := make(metadata.MD, len(c.headers))
@@ -120,14 +128,20 @@ func (c *Call) startCall() {
 	case c.smallMessage == nil:
 		c.StartHandler()
 	case time.Since(c.session.socket.GetWakeTime()) > maxInlineDuration:
-		go func() {
-			syncutil.GrowStack()
-			c.runInlineHandler()
-			c.Flush()
-		}()
+		c.session.server.inlineCalls.AddJob(c)
 	default:
 		// The reader flushes before its next read, so the refusals of one read share a packet.
 		c.runInlineHandler()
+	}
+}
+
+// runInlineHandlers lets the refusals for one connection share a packet.
+func runInlineHandlers(calls []*Call) {
+	for _, call := range calls {
+		call.runInlineHandler()
+	}
+	for _, call := range calls {
+		call.Flush()
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 )
 
@@ -93,6 +94,8 @@ type Server struct {
 	config  Config
 	poller  *rawsocket.Poller
 	methods map[string]*method
+	// inlineCalls has the calls that their readers had no time to start.
+	inlineCalls syncutil.RunQueue[*Call]
 
 	mutex      sync.Mutex
 	sessions   map[*session]struct{}
@@ -102,7 +105,9 @@ type Server struct {
 
 // NewServer returns a server without services, whose connections are read through poller.
 func NewServer(config Config, poller *rawsocket.Poller) *Server {
-	return &Server{config: config, poller: poller, methods: map[string]*method{}, sessions: map[*session]struct{}{}}
+	s := &Server{config: config, poller: poller, methods: map[string]*method{}, sessions: map[*session]struct{}{}}
+	s.inlineCalls.RunBatch = runInlineHandlers
+	return s
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must not be called after ServeConnection.
