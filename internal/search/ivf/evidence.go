@@ -30,14 +30,13 @@ type evidence struct {
 	// A row whose bound exceeds evidenceLimit is not one of the best.
 	evidenceLimit float32
 	// linkEvidence sets these. previousRows has, for each of bestKeys, the index of the next better row of its list, or -1.
-	previousRows      []int32
-	distinctListCount int
-	listSlots         []int32
+	previousRows, listSlots []int32
 }
 
 // evidenceRow has the terms of its slice.
 type evidenceRow struct {
-	code simd.RowCode
+	code  simd.RowCode
+	scale float32
 	simd.ListTerms
 }
 
@@ -64,9 +63,9 @@ func (e *evidence) getBestRow(index int) *evidenceRow {
 // addEvidence takes a bound below evidenceLimit.
 func (p *plan) addEvidence(bound float32, slice *simd.CodeSlice, position uint32) {
 	p.addedKeys = append(p.addedKeys, makeScoreKey(bound, uint32(len(p.evidenceRows))))
-	p.evidenceRows = append(
-		p.evidenceRows, evidenceRow{slice.GetCode(p.rowSize, position), slice.ListTerms},
-	)
+	p.evidenceRows = append(p.evidenceRows, evidenceRow{})
+	row, code := &p.evidenceRows[len(p.evidenceRows)-1], slice.GetCode(p.rowSize, position)
+	row.code, row.scale, row.ListTerms = code, code.GetScale(), slice.ListTerms
 }
 
 // mergeEvidence moves addedKeys to bestKeys, unless they are at most minCount and evidenceLimit is finite.
@@ -93,7 +92,7 @@ func (e *evidence) mergeEvidence(minCount int) {
 // linkEvidence finds the best rows that share a list.
 func (e *evidence) linkEvidence() {
 	// A slot of this hash table is 0, or 1 + the index of the last row of a list.
-	slots, distinctCount := resize(e.listSlots, 2<<bits.Len(uint(len(e.bestKeys)))), 0
+	slots := resize(e.listSlots, 2<<bits.Len(uint(len(e.bestKeys))))
 	clear(slots)
 	e.previousRows = resize(e.previousRows, len(e.bestKeys))
 	for index := range e.bestKeys {
@@ -102,12 +101,9 @@ func (e *evidence) linkEvidence() {
 		for slots[slot] != 0 && e.getBestRow(int(slots[slot]-1)).List != list {
 			slot = (slot + 1) & mask
 		}
-		if slots[slot] == 0 {
-			distinctCount++
-		}
 		e.previousRows[index], slots[slot] = slots[slot]-1, int32(index+1)
 	}
-	e.listSlots, e.distinctListCount = slots, distinctCount
+	e.listSlots = slots
 }
 
 // getRank returns the number of lists before the middle of the list of row.
@@ -118,33 +114,42 @@ func (p *plan) getRank(row *evidenceRow) float32 {
 	return p.estimateListRank(row.List)
 }
 
-// measureProgress follows linkEvidence.
+// measureDistinctShare returns the number of lists of the minEvidenceRows best rows, over that of the rows. Two lists
+// can have one hash, which lowers it by 1% on average.
+func (e *evidence) measureDistinctShare() float32 {
+	var hashes [16]uint64
+	for index := range minEvidenceRows {
+		setBit(hashes[:], e.getBestRow(index).List*0x9e3779b1>>22)
+	}
+	return float32(countBits(hashes[:])) / minEvidenceRows
+}
+
+// measureProgress needs hasAllEvidence.
 func (s *Searcher) measureProgress(p *plan) progress {
 	rows := p.bestKeys
-	// A copy of the query, or another outlier, must not widen the spread.
-	lowestBound := getKeyScore(rows[len(rows)/8])
-	var rankSum, gapSum, spreadSum float32
+	var rankSum, gapSum, scaleSum, distanceSum float32
 	last, rankOffsets := p.findLastProbe(), p.codebook.rankOffsets
 	lastScore := last.distance - p.roundingError + rankOffsets[last.list]
-	for index, key := range rows {
+	for index := range rows {
 		row := p.getBestRow(index)
 		rankSum += p.getRank(row)
 		gapSum += lastScore - (row.Base + rankOffsets[row.List])
-		spreadSum += p.slope * (p.evidenceLimit - max(getKeyScore(key), lowestBound))
+		scaleSum, distanceSum = scaleSum+row.scale, distanceSum+(row.Base+p.roundingError)
 	}
 	result := progress{
 		probedCount: float32(p.probedCount), listCount: float32(p.codebook.ListCount()),
 		probeRatio: float32(p.probedCount) / p.calibratedCount, meanRank: rankSum / float32(len(rows)), gap: infinity,
 		rowsPerResult:  float32(len(rows)) / (float32(s.query.K) * s.query.HashFraction),
-		distinctShare:  float32(p.distinctListCount) / float32(len(rows)),
+		distinctShare:  p.measureDistinctShare(),
 		candidateShare: p.candidateShare, resultShare: 1,
 	}
 	referenceCount := p.difficulty * p.codebook.getDefaultProbeCount(referenceNeighborCount)
 	result.listShare = result.probeRatio * referenceCount / result.listCount
 	result.collectionRowCount = p.totalRowCount / s.query.HashFraction
 	result.groupingFactor = p.codebook.getGroupingFactor()
-	if spreadSum != 0 {
-		result.gap = max(gapSum/spreadSum, 0)
+	// The few rows below copies of one vector do not matter.
+	if getKeyScore(rows[len(rows)/8]) != p.evidenceLimit {
+		result.gap = max(gapSum, 0) / scaleSum / computeSqrt(p.getSquaredRadiusFactor()*distanceSum/float32(len(rows)))
 	}
 	if len(s.results) >= s.hitCount {
 		result.resultShare = float32(len(s.upperBounds.bounds)+1) / float32(s.upperBounds.capacity+1)
@@ -180,13 +185,13 @@ func (p *plan) measureDependentShare() float32 {
 	var dependentCount float32
 	for index := range p.bestKeys {
 		row := p.getBestRow(index)
-		simd.PrefetchValue(&p.codebook.rankOffsets[row.List])
-		scale, limit := row.code.GetScale(), limitFactor*(row.Base+p.roundingError)
+		scale, limit := row.scale, limitFactor*(row.Base+p.roundingError)
 		// This is the distance from an unrelated row of the same radius, which may be in an adjacent list.
 		distance := 2 * scale * scale
 		for other, count := p.previousRows[index], 0; other >= 0 && count < comparedRowCount && distance >= limit; count++ {
-			code := p.getBestRow(int(other)).code
-			otherScale, cosine := code.GetScale(), estimateCosine(signShare*float32(row.code.CountDifferentSigns(code)))
+			otherRow := p.getBestRow(int(other))
+			otherScale := otherRow.scale
+			cosine := estimateCosine(signShare * float32(row.code.CountDifferentSigns(otherRow.code)))
 			distance, other = scale*scale+otherScale*otherScale-2*scale*otherScale*cosine, p.previousRows[other]
 		}
 		if distance < limit {

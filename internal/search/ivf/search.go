@@ -151,11 +151,17 @@ func (s *Searcher) runRounds() (isComplete bool) {
 	s.resetCollector(query, s.hitCount, pruneCount, s.getResultLimit(query, pruneCount))
 	s.scanExactSources()
 	for s.probeLists() && !s.isStopped() {
-		if s.adaptToDependence() && !s.hasMaxMargin {
-			return false
-		}
+		// Only the evidence that would end the search is tested for dependence.
 		if !s.widenPlans() {
-			break
+			if !s.adaptToDependence() {
+				break
+			}
+			if !s.hasMaxMargin {
+				return false
+			}
+			if !s.widenPlans() {
+				break
+			}
 		}
 		if s.abandonProbing() {
 			s.resetCollector(query, s.hitCount, s.hitCount, s.getResultLimit(query, s.hitCount))
