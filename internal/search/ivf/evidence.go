@@ -127,13 +127,16 @@ func (e *evidence) measureDistinctShare() float32 {
 // measureProgress needs hasAllEvidence.
 func (s *Searcher) measureProgress(p *plan) progress {
 	rows := p.bestKeys
-	var rankSum, gapSum, scaleSum, distanceSum float32
+	// A copy of the query, or another outlier, must not widen the spread.
+	lowestBound := getKeyScore(rows[len(rows)/8])
+	var rankSum, gapSum, spreadSum, scaleSum, distanceSum float32
 	last, rankOffsets := p.findLastProbe(), p.codebook.rankOffsets
 	lastScore := last.distance - p.roundingError + rankOffsets[last.list]
-	for index := range rows {
+	for index, key := range rows {
 		row := p.getBestRow(index)
 		rankSum += p.getRank(row)
 		gapSum += lastScore - (row.Base + rankOffsets[row.List])
+		spreadSum += p.slope * (p.evidenceLimit - max(getKeyScore(key), lowestBound))
 		scaleSum, distanceSum = scaleSum+row.scale, distanceSum+(row.Base+p.roundingError)
 	}
 	result := progress{
@@ -147,9 +150,9 @@ func (s *Searcher) measureProgress(p *plan) progress {
 	result.listShare = result.probeRatio * referenceCount / result.listCount
 	result.collectionRowCount = p.totalRowCount / s.query.HashFraction
 	result.groupingFactor = p.codebook.getGroupingFactor()
-	// The few rows below copies of one vector do not matter.
-	if getKeyScore(rows[len(rows)/8]) != p.evidenceLimit {
-		result.gap = max(gapSum, 0) / scaleSum / computeSqrt(p.getSquaredRadiusFactor()*distanceSum/float32(len(rows)))
+	if spreadSum != 0 {
+		lengthSum := scaleSum * computeSqrt(p.getSquaredRadiusFactor()*distanceSum/float32(len(rows)))
+		result.gap, result.spread = max(gapSum, 0)/lengthSum, spreadSum/lengthSum
 	}
 	if len(s.results) >= s.hitCount {
 		result.resultShare = float32(len(s.upperBounds.bounds)+1) / float32(s.upperBounds.capacity+1)
