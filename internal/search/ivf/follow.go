@@ -7,9 +7,6 @@ package ivf
 // minFollowerRows keeps one row in a late list from extending a plan.
 const minFollowerRows = 8
 
-// A follower probes at least minRankRatio times the mean rank of the lists of its near rows.
-const minRankRatio = 3
-
 // canWiden reports whether p may have another round.
 func (p *plan) canWiden() bool {
 	return len(p.sources) > 0 && p.probedCount < p.codebook.ListCount() && !p.isExtended

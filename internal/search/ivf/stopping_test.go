@@ -11,7 +11,7 @@ import (
 // makeProgress returns a dense plan whose confidence is factor times that of BaseEffort.
 func makeProgress(probeRatio, factor float32) progress {
 	p := progress{
-		probedCount: 100, listCount: 1600, probeRatio: probeRatio, meanRank: 10, gap: 1,
+		probedCount: 100, listCount: 1600, probeRatio: probeRatio, meanRank: 10, gap: 1, spread: 1,
 		listShare: probeRatio / 100, collectionRowCount: 1e9,
 		rowsPerResult: 1, distinctShare: 1, candidateShare: 1, resultShare: 1,
 	}
@@ -19,14 +19,21 @@ func makeProgress(probeRatio, factor float32) progress {
 	return p
 }
 
-func TestALowEffortHoldsOnlyNearTheCalibratedCount(t *testing.T) {
-	assert.EqualValues(t, 1, makeProgress(minUnlikeRatio, 1.01).computeGrowth(BaseEffort))
-	assert.Greater(t, makeProgress(1, 1.01).computeGrowth(DefaultEffort), float32(1))
-	for _, factor := range []float32{1.01, 2, 3} {
-		beyond := makeProgress(2*minUnlikeRatio, factor)
-		assert.Equal(t, beyond.computeGrowth(DefaultEffort), beyond.computeGrowth(BaseEffort))
+func TestEachEffortRequiresMoreConfidenceThanThePreviousOne(t *testing.T) {
+	assert.EqualValues(t, 1, makeProgress(1, 1.01).computeGrowth(BaseEffort))
+	for effort := MinEffort; effort < MaxEffort; effort++ {
+		p := makeProgress(1, 1.01*effort.getConfidence()/baseConfidence)
+		assert.EqualValues(t, 1, p.computeGrowth(effort))
+		assert.Greater(t, p.computeGrowth(effort+1), float32(1))
 	}
-	assert.EqualValues(t, 1, makeProgress(100, 3).computeGrowth(DefaultEffort))
+	assert.Equal(t, DefaultEffort.getSetting(), Effort(0).getSetting())
+}
+
+func TestRowsThatShareFewListsDoNotStopASearch(t *testing.T) {
+	p := makeProgress(1, 3)
+	assert.EqualValues(t, 1, p.computeGrowth(BaseEffort))
+	p.distinctShare = 0.5
+	assert.Greater(t, p.computeGrowth(BaseEffort), float32(1))
 }
 
 func TestAWideSearchRequiresMoreConfidenceOnlyWhileItIsCheap(t *testing.T) {
@@ -39,7 +46,7 @@ func TestAWideSearchRequiresMoreConfidenceOnlyWhileItIsCheap(t *testing.T) {
 		"beyond its count":      {2, minWideShare / 2, 1e6, true},
 		"wide in a large index": {2, minWideShare, 1e7, false},
 	} {
-		p := makeProgress(test.probeRatio, maxHardFactor/2)
+		p := makeProgress(test.probeRatio, maxHardFactor/2.0)
 		p.listShare, p.collectionRowCount = test.listShare, test.rowCount
 		assert.Equal(t, test.isExtended, p.computeGrowth(BaseEffort) > 1, name)
 	}
@@ -51,17 +58,17 @@ func TestOnlyACurveThatIsSteeperThanASquareRootRaisesTheConfidence(t *testing.T)
 		c.Parameters.Calibration = rabitq.Calibration{RowCount: 1e9, Curve: []rabitq.CurvePoint{
 			{NeighborCount: 10, ProbeCount: 20}, {NeighborCount: 1000, ProbeCount: 20 * computePower(100, exponent)},
 		}}
-		p := makeProgress(1, 4)
+		p := makeProgress(1, 2)
 		p.groupingFactor = c.computeGroupingFactor()
 		assert.InDelta(t, expectedFactor, p.groupingFactor, 0.01)
-		assert.Equal(t, expectedFactor > 4, p.computeGrowth(BaseEffort) > 1)
+		assert.Equal(t, expectedFactor > 2, p.computeGrowth(BaseEffort) > 1)
 	}
 }
 
 func TestAGapDoesNotStopASearchWhoseBestRowsAreInAllProbedLists(t *testing.T) {
 	p := makeProgress(2, 100)
 	assert.EqualValues(t, 1, p.computeGrowth(DefaultEffort))
-	p.meanRank = p.probedCount / 2
+	p.meanRank = p.probedCount / 2.5
 	assert.Greater(t, p.computeGrowth(DefaultEffort), float32(1))
 }
 
