@@ -80,13 +80,12 @@ The tail of `headline` is hard too: without a raise, its 7% have a recall of 0.9
 ## The resulting rules
 
 A request's *effort*, from 1 to 12, scales the first round, the confidence that the rule requires, and the error margin of the codes. The default is 8.
-A query node raises the effort of a hard query:
+Since [the rule counts distinct lists](distinct-lists.md), a query node raises the effort of a hard query as follows:
 
 | Evidence | Typical cause | Effect |
 | --- | --- | --- |
-| The search needs more lists than the calibrated count, or 1/64 of all | A query outside the topics of embeddings | It requires the confidence of effort 10, until its lists hold 131,072 rows of the collection. |
-| It needs over 4 times the calibrated count | A query unlike the rows, a filter that correlates with the vectors | The required confidence rises, up to that of the default. |
-| The calibrated count grows faster than the square root of k | Rows in groups, such as the topics of embeddings | Every search requires the confidence of an effort of up to 10. A query inside a group usually has that at once. |
+| The search needs more lists than the calibrated count, or 1/64 of all | A query outside the topics of embeddings | It requires 3 times the confidence of effort 5, until its lists hold 131,072 rows of the collection. |
+| The calibrated count grows faster than the square root of k | Rows in groups, such as the topics of embeddings | Every search requires up to 3 times that confidence. A query inside a group usually has that at once. |
 | A quarter of the best rows are much nearer to each other than to the query | Near duplicates, tight clusters | The search starts again with an effort of 9 to 12, and the widest margin. |
 
 A result depends only on the query, k, the filter, the index and the effort.

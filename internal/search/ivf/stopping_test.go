@@ -34,6 +34,10 @@ func TestRowsThatShareFewListsDoNotStopASearch(t *testing.T) {
 	assert.EqualValues(t, 1, p.computeGrowth(BaseEffort))
 	p.distinctShare = 0.5
 	assert.Greater(t, p.computeGrowth(BaseEffort), float32(1))
+
+	insideGroup := makeProgress(1, 10)
+	insideGroup.distinctShare = 1.0 / minEvidenceRows
+	assert.EqualValues(t, 1, insideGroup.computeGrowth(BaseEffort))
 }
 
 func TestAWideSearchRequiresMoreConfidenceOnlyWhileItIsCheap(t *testing.T) {
