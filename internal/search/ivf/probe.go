@@ -10,9 +10,7 @@ const (
 	// A row is a candidate if its estimate, less this many standard deviations, passes the threshold.
 	codeDeviations = 2
 	// These shape getCodeDeviations.
-	minCodeDeviations                    = 1
-	shareDeviations                      = 0.7
-	highDifficulty, difficultyDeviations = 3, 0.4
+	minCodeDeviations, shareDeviations, highDifficulty = 1, 0.7, 3
 	// codeErrorVariance is the variance of RaBitQ's error in <signs, query - centroid> for a unit
 	// query - centroid: 1 - 2/pi.
 	codeErrorVariance = 1 - 2/math.Pi
@@ -65,9 +63,8 @@ func (s *Searcher) scanProbes(p *plan) {
 // results are all about as near as the threshold.
 func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
 	depthRatio := float64(GetShareCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
-	deviations := max(codeDeviations-shareDeviations*math.Log(depthRatio), minCodeDeviations)
-	deviations += difficultyDeviations * math.Log(max(float64(difficulty)/highDifficulty, 1))
-	return float32(min(deviations, codeDeviations))
+	shareMargin := min(shareDeviations*math.Log(depthRatio), codeDeviations-minCodeDeviations)
+	return codeDeviations - float32(max(shareMargin, 0))*computeSqrt(min(highDifficulty/difficulty, 1))
 }
 
 // probeBatch is the scratch memory of collectSlices. Each of its loops over the lists has no branch that depends on a
