@@ -93,6 +93,9 @@ func (s *source) MatchRows(rows []uint32) (mask uint64) {
 	for index := 0; hasFilter && index < len(rows); index++ {
 		s.selection.PrefetchRow(rows[index])
 	}
+	for index := 0; s.hasDeadRows && index < len(rows); index++ {
+		s.prefetchDelete(rows[index])
+	}
 	for index, row := range rows {
 		if s.isLive(row) {
 			mask |= 1 << (index % 64)

@@ -162,13 +162,19 @@ func (s *Searcher) resolveRows(batch []candidate) []candidate {
 	return batch[:count]
 }
 
-// filterCandidates removes the candidates that do not match. It tests each run of one source at once.
+// filterCandidates removes the candidates that do not match. It tests those of one source at once.
 func (s *Searcher) filterCandidates(batch []candidate) []candidate {
 	count := 0
 	for start, end := 0, 0; start < len(batch); start = end {
 		source := batch[start].source
-		for ; end < len(batch) && batch[end].source == source; end++ {
-			s.batchRows[end] = batch[end].row
+		for index := start; index < len(batch); index++ {
+			if batch[index].source == source {
+				s.batchRows[end] = batch[index].row
+				if index != end {
+					batch[end], batch[index] = batch[index], batch[end]
+				}
+				end++
+			}
 		}
 		for mask := s.matchRows(source, s.batchRows[start:end]); mask != 0; mask &= mask - 1 {
 			batch[count] = batch[start+bits.TrailingZeros64(mask)]
