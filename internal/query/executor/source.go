@@ -18,6 +18,8 @@ type source struct {
 	merged      *nodeindex.Merged
 	origins     *ivf.Origins
 	memberParts []*shard.Part
+	// boundMemberCount is the number of memberParts that are set.
+	boundMemberCount int
 	// liveRowCount is an estimate for a merged index.
 	rowCount, liveRowCount int
 	hasDeadRows            bool
@@ -67,6 +69,11 @@ func (s *source) getVectors(columnIndex int) *ivf.Source {
 		return &s.merged.Source
 	}
 	return &s.part.Vectors[columnIndex]
+}
+
+// hasAllMembers reports whether the request holds each segment that its merged index refers to.
+func (s *source) hasAllMembers() bool {
+	return s.merged != nil && s.boundMemberCount == s.merged.CountSegments()
 }
 
 func (s *source) isLive(row uint32) bool {

@@ -216,7 +216,7 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 	if len(batch) == 0 || s.query.Checkpoint.ShouldStop(time.Duration(len(batch))*rerankTime) {
 		return
 	}
-	batch = s.sortBatch(s.filterCandidates(s.applyQuotas(s.resolveRows(batch))))
+	batch = s.sortBatch(s.filterCandidates(s.screenCandidates(p, s.applyQuotas(s.resolveRows(batch)))))
 	var pending [rerankPrefetchRows]storedRow
 	loadedCount := 0
 	for index := range batch {
