@@ -1,5 +1,7 @@
 package ivf
 
+import "github.com/segue-db/segue/internal/base/simd"
+
 // A query unlike the rows has a thousand candidates for each result, and few of them are evidence. Their stored rows
 // discard almost all of the others, so those are read before the filter and the sort. See journal/search/screening.md.
 
@@ -8,7 +10,8 @@ const maxScreenedRowsPerMatch = 1.5
 
 // screenCandidates removes the candidates that are no evidence, and whose stored rows are beyond the threshold.
 func (s *Searcher) screenCandidates(p *plan, batch []candidate) []candidate {
-	if p.rowsPerMatch > maxScreenedRowsPerMatch || s.threshold <= p.evidenceLimit || s.threshold == infinity {
+	hasSelectiveFilter := p.rowsPerMatch > maxScreenedRowsPerMatch || s.query.Quota != nil
+	if hasSelectiveFilter || s.threshold <= p.evidenceLimit || s.threshold == infinity {
 		return batch
 	}
 	keptCount, screened := 0, s.sortedBatch[:0]
@@ -25,8 +28,8 @@ func (s *Searcher) screenCandidates(p *plan, batch []candidate) []candidate {
 		row := &pending[uint(index)%rerankPrefetchRows]
 		if index >= 0 {
 			entry := &screened[index]
-			if distance, maxError := s.estimateRow(p, entry.source, entry.row, row); !(distance-maxError > s.threshold) ||
-				distance == infinity {
+			distance, maxError := s.estimateRow(p, entry.source, entry.row, row)
+			if lower := distance - maxError; lower <= s.threshold || !simd.IsFinite(lower) {
 				batch[keptCount] = *entry
 				keptCount++
 			}
