@@ -51,7 +51,6 @@ func (e *executor) addMerged(view *shard.View, bound *nodeindex.BoundIndex) {
 			merged.memberParts = slices.Grow(merged.memberParts, len(bound.Source.Members))[:len(bound.Source.Members)]
 		}
 		merged.memberParts[member.MemberIndex] = part
-		merged.boundMemberCount++
 		merged.liveRowCount += bound.EstimateLiveRows(member.MemberIndex, part)
 	}
 }

@@ -87,7 +87,6 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		if vectorSource.RowCount = rows.rowCount; !e.residency.skipsRecording {
 			vectorSource.Recorder = rows
 		}
-		vectorSource.HasOpenMembers = rows.hasAllMembers()
 		if hasKeys || e.program != nil || rows.hasDeadRows {
 			vectorSource.Filter = rows
 		}

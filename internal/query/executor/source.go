@@ -18,8 +18,6 @@ type source struct {
 	merged      *nodeindex.Merged
 	origins     *ivf.Origins
 	memberParts []*shard.Part
-	// boundMemberCount is the number of memberParts that are set.
-	boundMemberCount int
 	// liveRowCount is an estimate for a merged index.
 	rowCount, liveRowCount int
 	hasDeadRows            bool
@@ -71,11 +69,6 @@ func (s *source) getVectors(columnIndex int) *ivf.Source {
 	return &s.part.Vectors[columnIndex]
 }
 
-// hasAllMembers reports whether the request holds each segment that its merged index refers to.
-func (s *source) hasAllMembers() bool {
-	return s.merged != nil && s.boundMemberCount == s.merged.CountSegments()
-}
-
 func (s *source) isLive(row uint32) bool {
 	part, partRow := s.locateRow(row)
 	return part != nil && !part.IsDeleted(partRow)
@@ -99,9 +92,6 @@ func (s *source) MatchRows(rows []uint32) (mask uint64) {
 	hasFilter := s.hasKeys || s.executor.program != nil
 	for index := 0; hasFilter && index < len(rows); index++ {
 		s.selection.PrefetchRow(rows[index])
-	}
-	for index := 0; s.hasDeadRows && index < len(rows); index++ {
-		s.prefetchDelete(rows[index])
 	}
 	for index, row := range rows {
 		if s.isLive(row) {

@@ -35,8 +35,6 @@ type Merged struct {
 	columnIndex   int
 	// members is parallel to Source.Members.
 	members []member
-	// segmentCount is the number of members that are not zero.
-	segmentCount int
 }
 
 // member is a segment that has rows in a merged index. The zero member stands for the segments that have left.
@@ -60,16 +58,12 @@ func (m *Merged) EstimateLiveRows(memberIndex int32, part *shard.Part) int {
 	return known.rowCount * part.CountLiveRows() / known.segmentRowCount
 }
 
-// CountSegments returns the number of segments that Source.Members refers to.
-func (m *Merged) CountSegments() int { return m.segmentCount }
-
-// describeMembers sets Source.Members and segmentCount.
+// describeMembers sets Source.Members.
 func (m *Merged) describeMembers() {
-	m.Source.Members, m.segmentCount = make([]ivf.Member, len(m.members)), 0
+	m.Source.Members = make([]ivf.Member, len(m.members))
 	for index, known := range m.members {
 		if known.rowSet != nil {
 			m.Source.Members[index] = ivf.NewMember(&known.rowSet.Vectors[m.columnIndex])
-			m.segmentCount++
 		}
 	}
 }

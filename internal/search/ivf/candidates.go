@@ -162,19 +162,13 @@ func (s *Searcher) resolveRows(batch []candidate) []candidate {
 	return batch[:count]
 }
 
-// filterCandidates removes the candidates that do not match. It tests those of one source at once.
+// filterCandidates removes the candidates that do not match. It tests each run of one source at once.
 func (s *Searcher) filterCandidates(batch []candidate) []candidate {
 	count := 0
 	for start, end := 0, 0; start < len(batch); start = end {
 		source := batch[start].source
-		for index := start; index < len(batch); index++ {
-			if batch[index].source == source {
-				s.batchRows[end] = batch[index].row
-				if index != end {
-					batch[end], batch[index] = batch[index], batch[end]
-				}
-				end++
-			}
+		for ; end < len(batch) && batch[end].source == source; end++ {
+			s.batchRows[end] = batch[end].row
 		}
 		for mask := s.matchRows(source, s.batchRows[start:end]); mask != 0; mask &= mask - 1 {
 			batch[count] = batch[start+bits.TrailingZeros64(mask)]
@@ -216,7 +210,7 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 	if len(batch) == 0 || s.query.Checkpoint.ShouldStop(time.Duration(len(batch))*rerankTime) {
 		return
 	}
-	batch = s.sortBatch(s.filterCandidates(s.screenCandidates(p, s.applyQuotas(s.resolveRows(batch)))))
+	batch = s.sortBatch(s.filterCandidates(s.applyQuotas(s.resolveRows(batch))))
 	var pending [rerankPrefetchRows]storedRow
 	loadedCount := 0
 	for index := range batch {

@@ -117,19 +117,8 @@ func (b *probeBatch) findFilled(ranges []positionRange) []uint8 {
 
 // addRanges queues a slice for each of ranges, which is parallel to s.terms.
 func (s *Searcher) addRanges(p *plan, codes []byte, source uint32, ranges []positionRange) {
-	filled := s.findFilled(ranges)
-	queue, rowSize := s.appendSlices(p, len(filled)), p.rowSize
-	var rowCount, excessBits uint32
-	for offset, index := range filled {
-		queued, start := &queue[offset], ranges[index].start
-		end := min(ranges[index].end, start+simd.MaxSliceRows)
-		queued.ListTerms, queued.Source = s.terms[index], source
-		queued.SetRows(codes, rowSize, start, end)
-		rowCount, excessBits = rowCount+end-start, excessBits|(ranges[index].end-end)
-	}
-	s.waitingRowCount += rowCount
-	for index := 0; excessBits != 0 && index < len(ranges); index++ {
-		s.addSliceInParts(p, codes, source, &s.terms[index], ranges[index].start+simd.MaxSliceRows, ranges[index].end)
+	for _, index := range s.findFilled(ranges) {
+		s.addSlice(p, codes, source, &s.terms[index], ranges[index].start, ranges[index].end)
 	}
 }
 

@@ -188,25 +188,19 @@ func (p *plan) estimateRefinedDistance(row *storedRow) (distance, maxError float
 		(refinedDeviations*deviation*computeSqrt(listDistance) + roundingError) / p.slope
 }
 
-// estimateRow returns the distance of a stored row, and a probable bound of its error. p may be nil unless the row is
-// refined.
-func (s *Searcher) estimateRow(p *plan, source, row uint32, stored *storedRow) (distance, maxError float32) {
-	s.sources[source].recordRead(row, stored.data)
-	if stored.isRefined {
-		s.statistics.RefinedRows++
-		return p.estimateRefinedDistance(stored)
-	}
-	s.statistics.ExactRows++
-	return s.scorer.estimateDistance(s.decodeVector(stored.data))
-}
-
 // rerankRow offers a matching row. p may be nil unless the row is refined.
 func (s *Searcher) rerankRow(p *plan, entry hitEntry, row *storedRow) {
+	s.sources[entry.Source].recordRead(entry.Row, row.data)
 	var vector []byte
-	if !row.isRefined {
+	var distance, maxError float32
+	if row.isRefined {
+		s.statistics.RefinedRows++
+		distance, maxError = p.estimateRefinedDistance(row)
+	} else {
+		s.statistics.ExactRows++
 		vector = row.data
+		distance, maxError = s.scorer.estimateDistance(s.decodeVector(vector))
 	}
-	distance, maxError := s.estimateRow(p, entry.Source, entry.Row, row)
 	lower, upper := distance-maxError, distance+maxError
 	switch isBounded := simd.IsFinite(upper - lower); {
 	case isBounded && (lower > s.threshold || s.query.Quota != nil && s.exceedsQuota(entry.Source, entry.Row, lower)):

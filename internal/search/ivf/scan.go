@@ -16,16 +16,14 @@ type sliceQueue struct {
 	// The first scannedCount slices are scanned. usedCount is the highest length since the last clearSlices.
 	slices                  []simd.CodeSlice
 	scannedCount, usedCount int
-	// waitingRowCount is the number of rows in the slices that are not scanned.
-	waitingRowCount uint32
-	candidates      simd.ScanOutput
+	candidates              simd.ScanOutput
 	// keptCount is the number of candidates that the last rerank has left.
 	keptCount int
 }
 
 func (q *sliceQueue) resetSlices() {
 	q.usedCount = max(q.usedCount, len(q.slices))
-	q.slices, q.scannedCount, q.waitingRowCount, q.keptCount = q.slices[:0], 0, 0, 0
+	q.slices, q.scannedCount, q.keptCount = q.slices[:0], 0, 0
 	q.candidates.Bounds = q.candidates.Bounds[:0]
 }
 
@@ -44,19 +42,10 @@ func (s *Searcher) addSlice(p *plan, codes []byte, source uint32, terms *simd.Li
 		s.addSliceInParts(p, codes, source, terms, start, end)
 		return
 	}
-	s.slices, s.waitingRowCount = s.slices[:count+1], s.waitingRowCount+end-start
+	s.slices = s.slices[:count+1]
 	queued := &s.slices[count]
 	queued.ListTerms, queued.Source = *terms, source
 	queued.SetRows(codes, p.rowSize, start, end)
-}
-
-// appendSlices returns count new slices, at most listsPerBatch. The caller sets them, and adds to waitingRowCount.
-func (s *Searcher) appendSlices(p *plan, count int) []simd.CodeSlice {
-	if len(s.slices)+count > simd.MaxSliceCount {
-		s.finishSlices(p)
-	}
-	s.slices = slices.Grow(s.slices, count)[:len(s.slices)+count]
-	return s.slices[len(s.slices)-count:]
 }
 
 func (s *Searcher) addSliceInParts(p *plan, codes []byte, source uint32, terms *simd.ListTerms, start, end uint32) {
@@ -69,22 +58,6 @@ func (s *Searcher) addSliceInParts(p *plan, codes []byte, source uint32, terms *
 	}
 }
 
-// takeSlices marks the next slices as scanned, as many as hold at most maxRowCount rows, and returns their rows.
-func (q *sliceQueue) takeSlices(maxRowCount uint32) (rowCount uint32) {
-	end := len(q.slices)
-	if rowCount = q.waitingRowCount; rowCount > maxRowCount {
-		for end, rowCount = q.scannedCount, 0; ; end++ {
-			firstRow, endRow := q.slices[end].GetRange()
-			if rowCount+endRow-firstRow > maxRowCount {
-				break
-			}
-			rowCount += endRow - firstRow
-		}
-	}
-	q.scannedCount, q.waitingRowCount = end, q.waitingRowCount-rowCount
-	return rowCount
-}
-
 // scanSlices turns the queued slices into candidates, and reranks the best ones whenever that can lower the cutoff.
 func (s *Searcher) scanSlices(p *plan) {
 	for s.scannedCount < len(s.slices) {
@@ -92,8 +65,16 @@ func (s *Searcher) scanSlices(p *plan) {
 		if s.hasLimits(p) {
 			maxRowCount = laterScanRows
 		}
-		first := s.scannedCount
-		rowCount := s.takeSlices(maxRowCount)
+		first, rowCount := s.scannedCount, uint32(0)
+		slices, next := s.slices, first
+		for ; next < len(slices); next++ {
+			start, end := slices[next].GetRange()
+			if rowCount+end-start > maxRowCount {
+				break
+			}
+			rowCount += end - start
+		}
+		s.scannedCount = next
 		if s.query.Checkpoint.ShouldStop(time.Duration(int(rowCount) * p.codebook.CodeDimension / 64)) {
 			s.resetSlices()
 			return
