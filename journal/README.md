@@ -48,6 +48,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [When a wide search can trust the centroids](search/uniform-lists.md)
 - [The scan kernel reads a queue of groups](search/group-queue.md)
 - [The stopping rule counts distinct lists](search/distinct-lists.md)
+- [Attempts to halve an unfiltered search](search/fewer-bytes.md)
 - [A search is bound by memory latency, not bandwidth](search/search-memory.md)
 - [The messages of a search in the proxy](search/search-messages.md)
 - [One stopping rule](search/stopping-rule.md)

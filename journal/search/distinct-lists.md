@@ -33,7 +33,7 @@ The last check used none of these records: 21 shapes of an independent tester (a
 
 ## Results
 
-Replayed records at effort 5. Each cell is the thousands of codes and the coverage.
+Records at effort 5, before the limit of a third and `minRankRatio`. Each cell is the thousands of codes and the coverage.
 
 | Rule | `headline`, hot queries | Its other clusters | A million rows | SIFT | Sentences | Lowest coverage |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,18 @@ Replayed records at effort 5. Each cell is the thousands of codes and the covera
 The third row is the commit "Weigh the confidence by the distinct lists of the best rows". The last two rows are cheaper, but leave no margin for a shape that nobody has tried.
 **Queries unlike the rows of a large collection scan a fifth more codes than before.**
 
-RESULTS
+`BenchmarkReplay` and `BenchmarkShop` (4 million rows), with the binaries sharing one core of a busy Xeon; one run per row. Equal code differed by up to 4% between such processes. Each cell is CPU µs over 6 shards, and the recall.
+
+| Searches | Before | After | Thousands of codes |
+| --- | --- | --- | --- |
+| `headline` at effort 5, unfiltered | 740, 0.971 | 717, 0.972 | 78 to 73 |
+| Its filter of 20% | 968, 0.966 | 856, 0.965 | 28 to 21 |
+| Its mix | 816, 0.972 | 780, 0.973 | |
+| Its mix at effort 8, with the rule of the third row above | 1,770, 0.994 | 1,069, 0.988 | Unfiltered: 285 to 147 |
+| `shop` at effort 5, unfiltered | 928, 0.979 | 747, 0.976 | 69 to 43 |
+| Its mix | 3,311, 0.989 | 3,020, 0.985 | |
+
+So the default effort is 40% cheaper, and no longer has a recall of 0.994 in `headline`. Effort 5 gains little there.
 
 ## What failed
 

@@ -1,0 +1,45 @@
+# Attempts to halve an unfiltered search
+
+**Problem.** An unfiltered `headline` search took 610 to 740 µs over 6 shards: 40% in the scan kernel, 23% in reranking, and the rest in parts of under 8%. The goal was half.
+
+**The goal is missed.** [The group queue](group-queue.md) gained 10% with AVX2, and [the new stopping rule](distinct-lists.md) 3%. Nothing below is in the product.
+
+## Built and measured
+
+`BenchmarkReplay` and `BenchmarkShop` at effort 5, with the binaries sharing one core of a busy Xeon. One run each, in CPU µs. Equal code differed by up to 4%.
+
+| Change, or its commit | `headline`, unfiltered | The mix of `shop` |
+| --- | --- | --- |
+| "Queue the slices of a batch of lists at once" | 717 to 720 | Not timed apart |
+| "Prefetch the delete bits of a batch of candidates" | 720 to 713 | With the previous one, 2,748 to 2,925 |
+| "Screen the candidates that are no evidence": their stored rows are read before the filter and the sort | 713 to 714 | 2,925 to 2,801 |
+| 24,038 lists instead of 15,811, from `listsPerRootRow` = 8 | Not timed. The recall fell from 0.972 to 0.967. | |
+
+Screening also read every copy of a repeated vector, and needed to know which segments a request holds open.
+
+**Compact rows were not built, because index version 2 bounds their gain.** Its rows have 3 cache lines instead of 8, and an unfiltered search takes the same time: 613 and 612 µs, in separate runs. A copy in the merged
+order would also save the origins and the delete bits, which are 30 µs.
+
+## Counted
+
+Thousands of codes in the lists that hold 97.5% of the 10 nearest rows, for 400 or 500 queries per column. The second row scans a prefix of each list, which is sorted by the residual's norm.
+
+| Order of the rows | `headline` | Its hot queries | A million rows | Its other clusters | SIFT | Sentences | Words |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| By the centroid's squared distance | 52 | 48 | 11 | 214 | 27 | 15 | 68 |
+| Plus a quarter of the squared norm | 46 | 47 | 11 | 152 | 27 | 16 | 70 |
+| Plus half of it | 59 | 64 | 12 | 131 | 32 | 20 | 81 |
+
+## Calculated
+
+| Idea | Why it was not built |
+| --- | --- |
+| A first pass over 64 of the 128 bits | Its error is about the spread of the cosines. An eighth of the rows would pass, and each would cost a cache line. |
+| Read only the dimensions in which the query is far from the centroid | Half of them hold 93% of its energy. But a cache line must then hold 4 dimensions of 128 rows, and a list has 105 rows per shard. The lines stay the same. It may suit longer lists. |
+| Spilled rows | A spilled row needs a code for its second centroid, and so its vector in each rebuild. That is about 27 µs per search, against a gain of 65. |
+
+## What limits the search
+
+- **The codes.** A cluster of `headline` is a Gaussian in 48 dimensions, and its lists explain a fifth of the variance. A search must scan about half of its cluster.
+- **The reranked rows.** The error of a 128-bit code is about twice the distance over which the number of neighbors grows by a factor of e. The margin loses 0.013 of recall, and the lists that are not probed 0.015.
+  Moving effort from one to the other changes the time by 2%.
