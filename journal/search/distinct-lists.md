@@ -14,7 +14,7 @@ with the least evidence had the highest confidence: a gap of 5.6 to 9.5, against
 2. The gap is in units of a cosine instead of the spread, and a larger spread now raises the confidence.
 3. The probe count over the mean rank counts only above 2, which random ranks give too.
 
-A wide search requires 3 times the confidence instead of 8, the default effort 1.7 times instead of 2.8, and the ramp beyond 4 times the calibrated count is deleted.
+A wide search requires 3 times the confidence instead of 8, and the default effort 1.7 times instead of 2.8. Beyond 5 times the calibrated count, the factor rises in proportion, up to 3.
 
 ## Method
 
@@ -30,10 +30,11 @@ lists; the recall is about 0.01 lower. The records have no regions and no rounds
 
 The last check used none of these records: 21 shapes of an independent tester (a model) on a cluster, with new seeds. After audits had selected effort 5, the first 300 queries of each other query set had a recall of at least 0.984.
 `TestInnerProductRecallHoldsWithALargeCommonComponent` then showed that `minRankRatio`, which we had deleted, is still needed: its recall was 0.82.
+So is the ramp beyond the calibrated count. In `BenchmarkShape`, means of 8 rows among loose groups in 6 shards had 0.954 before, 0.942 without a ramp, and 0.961 with it. It adds 3% to the codes of `headline`, and 7% for its other clusters.
 
 ## Results
 
-Records at effort 5, before the limit of a third and `minRankRatio`. Each cell is the thousands of codes and the coverage.
+Records at effort 5, without the limit of a third, `minRankRatio` and the ramp. Each cell is the thousands of codes and the coverage.
 
 | Rule | `headline`, hot queries | Its other clusters | A million rows | SIFT | Sentences | Lowest coverage |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -45,9 +46,9 @@ Records at effort 5, before the limit of a third and `minRankRatio`. Each cell i
 | And the fourth root of the share of the lists | 69, 0.984 | 1,233, 0.979 | 23, 0.991 | 27, 0.984 | 25, 0.993 | 0.943 |
 
 The third row is the commit "Weigh the confidence by the distinct lists of the best rows". The last two rows are cheaper, but leave no margin for a shape that nobody has tried.
-**Queries unlike the rows of a large collection scan a fifth more codes than before.**
+**Queries unlike the rows of a large collection scan 20 to 30% more codes than before.**
 
-`BenchmarkReplay` and `BenchmarkShop` (4 million rows), with the binaries sharing one core of a busy Xeon; one run per row. Equal code differed by up to 4% between such processes. Each cell is CPU µs over 6 shards, and the recall.
+`BenchmarkReplay` and `BenchmarkShop` (4 million rows), with the binaries sharing one core of a busy Xeon; one run per row, without the ramp. Equal code differed by up to 4% between such processes. Each cell is CPU µs over 6 shards, and the recall.
 
 | Searches | Before | After | Thousands of codes |
 | --- | --- | --- | --- |
@@ -59,6 +60,9 @@ The third row is the commit "Weigh the confidence by the distinct lists of the b
 | Its mix | 3,311, 0.989 | 3,020, 0.985 | |
 
 So the default effort is 40% cheaper, and no longer has a recall of 0.994 in `headline`. Effort 5 gains little there.
+
+**The error margin of a difficult query** now keeps a part of its share's discount, instead of losing all of it. By itself, that lowered the reranked rows of `shop`'s unfiltered unlike queries from 62,000 to 46,000, and their
+recall from 0.991 to 0.986. The mix went from 3,020 to 2,750 or 2,930 µs.
 
 ## What failed
 

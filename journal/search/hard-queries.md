@@ -85,6 +85,7 @@ Since [the rule counts distinct lists](distinct-lists.md), a query node raises t
 | Evidence | Typical cause | Effect |
 | --- | --- | --- |
 | The search needs more lists than the calibrated count, or 1/64 of all | A query outside the topics of embeddings | It requires 3 times the confidence of effort 5, until its lists hold 131,072 rows of the collection. |
+| It needs over 5 times the calibrated count | A query unlike the rows, a filter that correlates with the vectors | The required confidence rises in proportion, up to 3 times that of effort 5. |
 | The calibrated count grows faster than the square root of k | Rows in groups, such as the topics of embeddings | Every search requires up to 3 times that confidence. A query inside a group usually has that at once. |
 | A quarter of the best rows are much nearer to each other than to the query | Near duplicates, tight clusters | The search starts again with an effort of 9 to 12, and the widest margin. |
 

@@ -29,6 +29,16 @@ func TestEachEffortRequiresMoreConfidenceThanThePreviousOne(t *testing.T) {
 	assert.Equal(t, DefaultEffort.getSetting(), Effort(0).getSetting())
 }
 
+func TestALowEffortHoldsOnlyNearTheCalibratedCount(t *testing.T) {
+	assert.EqualValues(t, 1, makeProgress(minUnlikeRatio, 1.01).computeGrowth(BaseEffort))
+	for _, factor := range []float32{1.01, 1.9, 2.1} {
+		beyond := makeProgress(2*minUnlikeRatio, factor)
+		assert.Equal(t, beyond.computeGrowth(DefaultEffort), beyond.computeGrowth(BaseEffort))
+		assert.Equal(t, factor < 2, beyond.computeGrowth(BaseEffort) > 1)
+	}
+	assert.EqualValues(t, 1, makeProgress(100, 1.01*maxHardFactor).computeGrowth(DefaultEffort))
+}
+
 func TestRowsThatShareFewListsDoNotStopASearch(t *testing.T) {
 	p := makeProgress(1, 3)
 	assert.EqualValues(t, 1, p.computeGrowth(BaseEffort))
