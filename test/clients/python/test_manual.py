@@ -115,9 +115,10 @@ def test_upgrade_of_a_local_cluster(
 
 
 @pytest.fixture
-def reader(tmp_path: Path) -> Iterator[ManualReader]:
+def reader(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[ManualReader]:
     """A reader whose commands reach a new cluster, and a store with the buckets that the pages name."""
-    with start_cluster(tmp_path / "cluster", 2) as cluster:
+    generation = getattr(request, "param", 2)
+    with start_cluster(tmp_path / "cluster", generation) as cluster:
         state = cluster.read_state()
         store = state["object_store"]
         endpoint = state["endpoint"]
@@ -139,6 +140,7 @@ def reader(tmp_path: Path) -> Iterator[ManualReader]:
         for bucket in ("lake", "example-backups"):
             (cluster.directory / "data/store" / bucket).mkdir()
         started.names["client"] = MilvusClient(cluster.get_uri(), timeout=60)
+        started.names["uri"] = cluster.get_uri()
         yield started
         started.names["client"].close()
 
@@ -200,3 +202,24 @@ def test_grouped_and_hybrid_search(reader: ManualReader) -> None:
     )
     reader.names |= {"image_vector": [1.0, 2.0], "text_vector": [2.0, 1.0]}
     assert '"id":1' in reader.run_page("docs/guide/grouped-and-hybrid-search.md")
+
+
+@pytest.mark.parametrize("reader", [3], indirect=True)
+def test_guides_of_generation_3(reader: ManualReader) -> None:
+    client = reader.names["client"]
+    schema = client.create_schema().add_field("id", DataType.INT64, is_primary=True)
+    reader.names |= {"schema": schema, "indexes": client.prepare_index_params()}
+    reader.run_page("docs/guide/text-search.md")
+    client.drop_collection("products")
+
+    for name in ("products", "sessions"):
+        client.create_collection(name, dimension=3)
+    client.insert("products", [{"id": 7, "vector": VECTOR}])
+    reader.names |= {"rows": [{"id": 8, "vector": VECTOR}], "vector": VECTOR}
+    reader.run_page("docs/guide/schema-changes.md")
+    rows = client.query("products", "id > 0", ["tier"], consistency_level="Strong")
+    assert list(rows) == [{"id": 7, "tier": "gold"}]
+
+    reader.run_page("docs/guide/databases.md")
+    assert sorted(reader.names["shop"].list_collections()) == ["copy", "products"]
+    reader.names["shop"].close()
