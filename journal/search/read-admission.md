@@ -162,6 +162,8 @@ The committed tests have one seed. With 40, the failing seeds are:
 
 The price is the excess's own wait: up to 9 s, where one queue would give every read of a burst of 1.3 times for 8 s at most 2.4 s. A burst whose backlog stays below 0.45 s is unchanged.
 
+One run of the full `overload` met all five targets, before the last three changes of the first table: a goodput of 106%, an admitted p99 of 37 ms, and 1.65 and 1.40 times the other collection's p99.
+
 The small `overload` on 6 cores of a busy host cannot meet the targets. In one pair, 5ea03d1 and this design had a goodput of 102% and 97%, an admitted p99 of 73 and 71 ms, and 8.8 and 7.5 times the other collection's p99.
 An earlier pair had 107% and 80% of very different capacities, at 4,025 and 4,243 answers/s.
 
