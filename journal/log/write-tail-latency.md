@@ -43,3 +43,9 @@ These are CPU µs per written row on generation 2, at 25,000 rows/s in 500 calls
 
 The first two changes are the owners', and were not measured separately. The third, in "Make resend lookups and delivery notices cheaper", gained nothing in the proxies and is reverted.
 The sum is about 40 µs, above the target of 35. Each write still sends three lookups to each of its logs, each as a whole `AppendIfRequest`. One message with the packed prefixes of a log is the next step.
+
+### One call with packed prefixes
+
+`RuleOutPrefixes` has two packed lists for all the lookups of an owner, and its callers share one result. An owner without it gets the empty appends.
+
+CPURESULTS
