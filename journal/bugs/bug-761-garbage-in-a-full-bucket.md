@@ -39,3 +39,7 @@ one value per term since, and fails without etcd. Until the bucket accepts the i
 
 **Remains.** The output of a refused commit stays, since the commit may still be applied, and so do the collection's other new orphans. If the bucket becomes full between a commit and its shadow, the shadow references the inputs. The collection
 then keeps them, and its other garbage since the last complete pass (`TestKnownBugFullBucketKeepsTheInputsOfACommitWithoutAShadow`).
+
+**A reserve object was not built.** An independent tester (a model) stopped writes for good with 5 MB of live rows under a quota of 30 MiB. Space that is not yet garbage becomes free only after a flush and a merge, which first need about the unflushed bytes
+plus a segment: up to gigabytes. A store also refuses only once it is above its quota, by the PUTs in flight. So no fixed reserve is always enough, and a large one would fill a small quota by itself. The status had blamed missing workers; its first blocker now
+names the leader's bucket error (`TestFirstBlockerNamesABucketThatRefusesEveryNode`).

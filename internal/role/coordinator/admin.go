@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -37,6 +38,14 @@ func (c *coordinator) callOperator(
 func (t *term) getStatus() *seguepb.ClusterStatus {
 	result := t.scheduler.getStatus()
 	result.Storage = t.maintainer.GetStorageStatus()
+	if bucketError := t.scheduler.getLeaderBucketError(); bucketError != "" {
+		// It explains the other blockers, since a worker that cannot use the bucket is not available.
+		result.Storage.Blockers = slices.Insert(
+			result.Storage.Blockers,
+			0,
+			"the leader cannot use the bucket: "+bucketError,
+		)
+	}
 	result.Damages = append(t.maintainer.ListDamages(), result.Damages...)
 	return result
 }

@@ -57,6 +57,12 @@ func (s *scheduler) getLeaderBucketErrorLocked() string {
 	return ""
 }
 
+func (s *scheduler) getLeaderBucketError() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getLeaderBucketErrorLocked()
+}
+
 // findLeaderFault returns why another coordinator should lead, or nil.
 func (s *scheduler) findLeaderFault() error {
 	s.mutex.Lock()

@@ -157,3 +157,21 @@ func TestUnreachableReplacementDoesNotCountTowardsAPermit(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstBlockerNamesABucketThatRefusesEveryNode(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 1)
+		require.Empty(c, c.getStatus().GetStorage().GetBlockers())
+		c.runLocked(func() {
+			for _, member := range c.nodes {
+				member.bucketError = "status 507"
+			}
+		})
+		time.Sleep(time.Second)
+		require.Equal(
+			c,
+			[]string{"the leader cannot use the bucket: status 507"},
+			c.getStatus().GetStorage().GetBlockers(),
+		)
+	})
+}
