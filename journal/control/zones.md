@@ -77,3 +77,9 @@ their limit, and an SDK's sixth retry comes after 3.6 s.
 With all three changes, one run on a host with a load of 90 had 21 retries, and no failed write. The log was active after 3.1 s, and the longest write took 4.3 s; the backlog took the rest. The changes were not measured separately.
 
 The early write of the key counts only if a read after the validation still finds it, because the validation can lead to another etcd.
+
+## A zone that only its clients reach
+
+An independent tester (a model) cut a zone off from the other nodes. Its proxy failed `/readyz`, but kept the calls in progress: each search ran into its timeout of 10 s, and a write hung for 25 s. A killed proxy failed no call.
+
+A proxy that has reached neither a log owner nor etcd for 1 s more than `--drain-delay` now closes its gRPC connections, once. A GOAWAY would move only the later calls, and a refusal could be repeated on the same connection. REST requests still wait, since their clients repeat nothing.

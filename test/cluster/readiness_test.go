@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
@@ -28,8 +30,17 @@ func TestOnlyAProxyThatReachesNoServerFailsItsReadinessCheck(t *testing.T) {
 	}
 	isNotReady := func() bool { return !isReady() }
 
+	// The timeout is below the age at which any connection is renewed.
+	ctx, cancel := context.WithTimeout(c.ctx, 50*time.Second)
+	defer cancel()
+	connection := c.dialProxy(0)
+	connection.Connect()
+	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {
+		require.True(t, connection.WaitForStateChange(ctx, state))
+	}
 	require.NoError(t, c.PartitionNode(c.ctx, proxy.ID, emulator.Partition{Outbound: true}))
 	require.Eventually(t, isNotReady, testTimeout, 100*time.Millisecond)
+	require.True(t, connection.WaitForStateChange(ctx, connectivity.Ready), "the proxy keeps its clients")
 	require.NoError(t, c.PartitionNode(c.ctx, proxy.ID, emulator.Partition{}))
 	require.Eventually(t, isReady, testTimeout, 100*time.Millisecond)
 

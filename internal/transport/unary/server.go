@@ -175,6 +175,15 @@ func (s *Server) RenewConnections() {
 	}
 }
 
+// CloseConnections ends the current connections with their calls. The server keeps accepting new ones.
+func (s *Server) CloseConnections() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for served := range s.sessions {
+		served.runLocked(served.forceShutdown)
+	}
+}
+
 // Shutdown refuses new connections, asks each client to finish its calls and close, and returns when all have.
 // When ctx ends, it closes the remaining connections.
 func (s *Server) Shutdown(ctx context.Context) {

@@ -1,0 +1,29 @@
+package proxy
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConnectionsAreClosedOnceInEachLastingIsolation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const drainDelay = 2 * time.Second
+		var isIsolated atomic.Bool
+		var closeCount atomic.Int64
+		go watchIsolation(t.Context(), isIsolated.Load, drainDelay, func() { closeCount.Add(1) })
+		for _, step := range []struct {
+			duration      time.Duration
+			expectedCount int64
+		}{{drainDelay, 0}, {drainDelay, 0}, {time.Minute, 1}, {2 * drainDelay, 2}} {
+			isIsolated.Store(true)
+			time.Sleep(step.duration)
+			isIsolated.Store(false)
+			time.Sleep(time.Second)
+			require.Equal(t, step.expectedCount, closeCount.Load())
+		}
+	})
+}
