@@ -837,105 +837,6 @@ func (x *AppendResponse) GetLastRevocation() uint64 {
 	return 0
 }
 
-// The two lists have one element for each lookup.
-type RuleOutPrefixesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Logs  []uint32               `protobuf:"varint,1,rep,packed,name=logs,proto3" json:"logs,omitempty"`
-	// Little-endian.
-	Prefixes      []uint64 `protobuf:"fixed64,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RuleOutPrefixesRequest) Reset() {
-	*x = RuleOutPrefixesRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RuleOutPrefixesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RuleOutPrefixesRequest) ProtoMessage() {}
-
-func (x *RuleOutPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RuleOutPrefixesRequest.ProtoReflect.Descriptor instead.
-func (*RuleOutPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RuleOutPrefixesRequest) GetLogs() []uint32 {
-	if x != nil {
-		return x.Logs
-	}
-	return nil
-}
-
-func (x *RuleOutPrefixesRequest) GetPrefixes() []uint64 {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
-type RuleOutPrefixesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each lookup. It is false if the log has or is writing such a request, or if the node cannot tell at once.
-	AreAbsent     []bool `protobuf:"varint,1,rep,packed,name=are_absent,json=areAbsent,proto3" json:"are_absent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RuleOutPrefixesResponse) Reset() {
-	*x = RuleOutPrefixesResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RuleOutPrefixesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RuleOutPrefixesResponse) ProtoMessage() {}
-
-func (x *RuleOutPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RuleOutPrefixesResponse.ProtoReflect.Descriptor instead.
-func (*RuleOutPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RuleOutPrefixesResponse) GetAreAbsent() []bool {
-	if x != nil {
-		return x.AreAbsent
-	}
-	return nil
-}
-
 type AppendBatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*AppendIfRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -945,7 +846,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +858,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[12]
+	mi := &file_seguepb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +871,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendBatchRequest) GetRequests() []*AppendIfRequest {
@@ -992,7 +893,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +905,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[13]
+	mi := &file_seguepb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +918,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppendBatchResponse) GetStatus() *AppendStatus {
@@ -1046,7 +947,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +959,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[14]
+	mi := &file_seguepb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +972,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendResult) GetIndex() uint32 {
@@ -1104,7 +1005,7 @@ type AppendStatus struct {
 
 func (x *AppendStatus) Reset() {
 	*x = AppendStatus{}
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1017,7 @@ func (x *AppendStatus) String() string {
 func (*AppendStatus) ProtoMessage() {}
 
 func (x *AppendStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[15]
+	mi := &file_seguepb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1030,7 @@ func (x *AppendStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStatus.ProtoReflect.Descriptor instead.
 func (*AppendStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppendStatus) GetEndSequence() uint64 {
@@ -1177,7 +1078,7 @@ type LogSelector struct {
 
 func (x *LogSelector) Reset() {
 	*x = LogSelector{}
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1090,7 @@ func (x *LogSelector) String() string {
 func (*LogSelector) ProtoMessage() {}
 
 func (x *LogSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[16]
+	mi := &file_seguepb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1103,7 @@ func (x *LogSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSelector.ProtoReflect.Descriptor instead.
 func (*LogSelector) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogSelector) GetCollectionId() uint64 {
@@ -1231,7 +1132,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1144,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[17]
+	mi := &file_seguepb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1157,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetLog() uint32 {
@@ -1292,7 +1193,7 @@ type ReadTailRequest struct {
 
 func (x *ReadTailRequest) Reset() {
 	*x = ReadTailRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[18]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1205,7 @@ func (x *ReadTailRequest) String() string {
 func (*ReadTailRequest) ProtoMessage() {}
 
 func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[18]
+	mi := &file_seguepb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1218,7 @@ func (x *ReadTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTailRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadTailRequest) GetLog() uint32 {
@@ -1369,7 +1270,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_seguepb_log_proto_msgTypes[19]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1282,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[19]
+	mi := &file_seguepb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1295,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogBatch) GetFromSequence() uint64 {
@@ -1464,7 +1365,7 @@ type LogAssignment struct {
 
 func (x *LogAssignment) Reset() {
 	*x = LogAssignment{}
-	mi := &file_seguepb_log_proto_msgTypes[20]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1377,7 @@ func (x *LogAssignment) String() string {
 func (*LogAssignment) ProtoMessage() {}
 
 func (x *LogAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[20]
+	mi := &file_seguepb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1390,7 @@ func (x *LogAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAssignment.ProtoReflect.Descriptor instead.
 func (*LogAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogAssignment) GetLog() uint32 {
@@ -1550,7 +1451,7 @@ type ShardLogState struct {
 
 func (x *ShardLogState) Reset() {
 	*x = ShardLogState{}
-	mi := &file_seguepb_log_proto_msgTypes[21]
+	mi := &file_seguepb_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1463,7 @@ func (x *ShardLogState) String() string {
 func (*ShardLogState) ProtoMessage() {}
 
 func (x *ShardLogState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[21]
+	mi := &file_seguepb_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1476,7 @@ func (x *ShardLogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLogState.ProtoReflect.Descriptor instead.
 func (*ShardLogState) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardLogState) GetCollectionId() uint64 {
@@ -1643,7 +1544,7 @@ type LogReport struct {
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_seguepb_log_proto_msgTypes[22]
+	mi := &file_seguepb_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1556,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[22]
+	mi := &file_seguepb_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1569,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogReport) GetLog() uint32 {
@@ -1745,7 +1646,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1658,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[23]
+	mi := &file_seguepb_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1671,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRange) GetLog() uint32 {
@@ -1804,7 +1705,7 @@ type GetRequestIDsResponse struct {
 
 func (x *GetRequestIDsResponse) Reset() {
 	*x = GetRequestIDsResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[24]
+	mi := &file_seguepb_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1717,7 @@ func (x *GetRequestIDsResponse) String() string {
 func (*GetRequestIDsResponse) ProtoMessage() {}
 
 func (x *GetRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[24]
+	mi := &file_seguepb_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1730,7 @@ func (x *GetRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequestIDsResponse) GetArchive() []byte {
@@ -1850,7 +1751,7 @@ type RequestIDPart struct {
 
 func (x *RequestIDPart) Reset() {
 	*x = RequestIDPart{}
-	mi := &file_seguepb_log_proto_msgTypes[25]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1763,7 @@ func (x *RequestIDPart) String() string {
 func (*RequestIDPart) ProtoMessage() {}
 
 func (x *RequestIDPart) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[25]
+	mi := &file_seguepb_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1776,7 @@ func (x *RequestIDPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestIDPart.ProtoReflect.Descriptor instead.
 func (*RequestIDPart) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestIDPart) GetStartSequence() uint64 {
@@ -1902,7 +1803,7 @@ type RepairLogRequest struct {
 
 func (x *RepairLogRequest) Reset() {
 	*x = RepairLogRequest{}
-	mi := &file_seguepb_log_proto_msgTypes[26]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1815,7 @@ func (x *RepairLogRequest) String() string {
 func (*RepairLogRequest) ProtoMessage() {}
 
 func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[26]
+	mi := &file_seguepb_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1828,7 @@ func (x *RepairLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogRequest.ProtoReflect.Descriptor instead.
 func (*RepairLogRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairLogRequest) GetLog() uint32 {
@@ -1953,7 +1854,7 @@ type RepairLogResponse struct {
 
 func (x *RepairLogResponse) Reset() {
 	*x = RepairLogResponse{}
-	mi := &file_seguepb_log_proto_msgTypes[27]
+	mi := &file_seguepb_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +1866,7 @@ func (x *RepairLogResponse) String() string {
 func (*RepairLogResponse) ProtoMessage() {}
 
 func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[27]
+	mi := &file_seguepb_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +1879,7 @@ func (x *RepairLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLogResponse.ProtoReflect.Descriptor instead.
 func (*RepairLogResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairLogResponse) GetDamages() []*Damage {
@@ -2001,7 +1902,7 @@ type RequestIDPart_Chunk struct {
 
 func (x *RequestIDPart_Chunk) Reset() {
 	*x = RequestIDPart_Chunk{}
-	mi := &file_seguepb_log_proto_msgTypes[28]
+	mi := &file_seguepb_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +1914,7 @@ func (x *RequestIDPart_Chunk) String() string {
 func (*RequestIDPart_Chunk) ProtoMessage() {}
 
 func (x *RequestIDPart_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_log_proto_msgTypes[28]
+	mi := &file_seguepb_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +1927,7 @@ func (x *RequestIDPart_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestIDPart_Chunk.ProtoReflect.Descriptor instead.
 func (*RequestIDPart_Chunk) Descriptor() ([]byte, []int) {
-	return file_seguepb_log_proto_rawDescGZIP(), []int{25, 0}
+	return file_seguepb_log_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *RequestIDPart_Chunk) GetSequence() uint64 {
@@ -2114,12 +2015,6 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
 	"\x12revocation_filters\x18\x06 \x03(\fR\x11revocationFilters\x12'\n" +
 	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocationJ\x04\b\x04\x10\x05\"H\n" +
-	"\x16RuleOutPrefixesRequest\x12\x12\n" +
-	"\x04logs\x18\x01 \x03(\rR\x04logs\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\x06R\bprefixes\"8\n" +
-	"\x17RuleOutPrefixesResponse\x12\x1d\n" +
-	"\n" +
-	"are_absent\x18\x01 \x03(\bR\tareAbsent\"H\n" +
 	"\x12AppendBatchRequest\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.segue.AppendIfRequestR\brequests\"q\n" +
 	"\x13AppendBatchResponse\x12+\n" +
@@ -2214,13 +2109,12 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x1fAPPEND_OUTCOME_REQUEST_IDS_LOST\x10\t\x12\"\n" +
 	"\x1eAPPEND_OUTCOME_VERSION_REFUSED\x10\n" +
 	"\x12\"\n" +
-	"\x1eAPPEND_OUTCOME_SCHEMA_OUTDATED\x10(\"\x04\b\b\x10\b2\xbd\b\n" +
+	"\x1eAPPEND_OUTCOME_SCHEMA_OUTDATED\x10(\"\x04\b\b\x10\b2\xeb\a\n" +
 	"\x03Log\x125\n" +
 	"\x06Append\x12\x14.segue.AppendRequest\x1a\x15.segue.AppendResponse\x129\n" +
 	"\bAppendIf\x12\x16.segue.AppendIfRequest\x1a\x15.segue.AppendResponse\x12F\n" +
 	"\vAppendBatch\x12\x19.segue.AppendBatchRequest\x1a\x1a.segue.AppendBatchResponse0\x01\x12D\n" +
-	"\vAppendChain\x12\x19.segue.AppendBatchRequest\x1a\x1a.segue.AppendBatchResponse\x12P\n" +
-	"\x0fRuleOutPrefixes\x12\x1d.segue.RuleOutPrefixesRequest\x1a\x1e.segue.RuleOutPrefixesResponse\x129\n" +
+	"\vAppendChain\x12\x19.segue.AppendBatchRequest\x1a\x1a.segue.AppendBatchResponse\x129\n" +
 	"\x0fGetAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x12:\n" +
 	"\x10SyncAppendStatus\x12\x11.segue.LogRequest\x1a\x13.segue.AppendStatus\x120\n" +
 	"\fGetReadIndex\x12\x11.segue.LogRequest\x1a\r.segue.LogEnd\x121\n" +
@@ -2249,107 +2143,103 @@ func file_seguepb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_seguepb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_seguepb_log_proto_goTypes = []any{
-	(AppendOutcome)(0),              // 0: segue.AppendOutcome
-	(*LogRequest)(nil),              // 1: segue.LogRequest
-	(*FinishHandoverRequest)(nil),   // 2: segue.FinishHandoverRequest
-	(*LogEnd)(nil),                  // 3: segue.LogEnd
-	(*ReadIndexesRequest)(nil),      // 4: segue.ReadIndexesRequest
-	(*ReadIndexes)(nil),             // 5: segue.ReadIndexes
-	(*LogRecord)(nil),               // 6: segue.LogRecord
-	(*AppendRequest)(nil),           // 7: segue.AppendRequest
-	(*AppendToken)(nil),             // 8: segue.AppendToken
-	(*AppendIfRequest)(nil),         // 9: segue.AppendIfRequest
-	(*AppendResponse)(nil),          // 10: segue.AppendResponse
-	(*RuleOutPrefixesRequest)(nil),  // 11: segue.RuleOutPrefixesRequest
-	(*RuleOutPrefixesResponse)(nil), // 12: segue.RuleOutPrefixesResponse
-	(*AppendBatchRequest)(nil),      // 13: segue.AppendBatchRequest
-	(*AppendBatchResponse)(nil),     // 14: segue.AppendBatchResponse
-	(*AppendResult)(nil),            // 15: segue.AppendResult
-	(*AppendStatus)(nil),            // 16: segue.AppendStatus
-	(*LogSelector)(nil),             // 17: segue.LogSelector
-	(*FollowRequest)(nil),           // 18: segue.FollowRequest
-	(*ReadTailRequest)(nil),         // 19: segue.ReadTailRequest
-	(*LogBatch)(nil),                // 20: segue.LogBatch
-	(*LogAssignment)(nil),           // 21: segue.LogAssignment
-	(*ShardLogState)(nil),           // 22: segue.ShardLogState
-	(*LogReport)(nil),               // 23: segue.LogReport
-	(*LogRange)(nil),                // 24: segue.LogRange
-	(*GetRequestIDsResponse)(nil),   // 25: segue.GetRequestIDsResponse
-	(*RequestIDPart)(nil),           // 26: segue.RequestIDPart
-	(*RepairLogRequest)(nil),        // 27: segue.RepairLogRequest
-	(*RepairLogResponse)(nil),       // 28: segue.RepairLogResponse
-	(*RequestIDPart_Chunk)(nil),     // 29: segue.RequestIDPart.Chunk
-	(*RecordHeader)(nil),            // 30: segue.RecordHeader
-	(*Directory)(nil),               // 31: segue.Directory
-	(*HashRange)(nil),               // 32: segue.HashRange
-	(*Damage)(nil),                  // 33: segue.Damage
+	(AppendOutcome)(0),            // 0: segue.AppendOutcome
+	(*LogRequest)(nil),            // 1: segue.LogRequest
+	(*FinishHandoverRequest)(nil), // 2: segue.FinishHandoverRequest
+	(*LogEnd)(nil),                // 3: segue.LogEnd
+	(*ReadIndexesRequest)(nil),    // 4: segue.ReadIndexesRequest
+	(*ReadIndexes)(nil),           // 5: segue.ReadIndexes
+	(*LogRecord)(nil),             // 6: segue.LogRecord
+	(*AppendRequest)(nil),         // 7: segue.AppendRequest
+	(*AppendToken)(nil),           // 8: segue.AppendToken
+	(*AppendIfRequest)(nil),       // 9: segue.AppendIfRequest
+	(*AppendResponse)(nil),        // 10: segue.AppendResponse
+	(*AppendBatchRequest)(nil),    // 11: segue.AppendBatchRequest
+	(*AppendBatchResponse)(nil),   // 12: segue.AppendBatchResponse
+	(*AppendResult)(nil),          // 13: segue.AppendResult
+	(*AppendStatus)(nil),          // 14: segue.AppendStatus
+	(*LogSelector)(nil),           // 15: segue.LogSelector
+	(*FollowRequest)(nil),         // 16: segue.FollowRequest
+	(*ReadTailRequest)(nil),       // 17: segue.ReadTailRequest
+	(*LogBatch)(nil),              // 18: segue.LogBatch
+	(*LogAssignment)(nil),         // 19: segue.LogAssignment
+	(*ShardLogState)(nil),         // 20: segue.ShardLogState
+	(*LogReport)(nil),             // 21: segue.LogReport
+	(*LogRange)(nil),              // 22: segue.LogRange
+	(*GetRequestIDsResponse)(nil), // 23: segue.GetRequestIDsResponse
+	(*RequestIDPart)(nil),         // 24: segue.RequestIDPart
+	(*RepairLogRequest)(nil),      // 25: segue.RepairLogRequest
+	(*RepairLogResponse)(nil),     // 26: segue.RepairLogResponse
+	(*RequestIDPart_Chunk)(nil),   // 27: segue.RequestIDPart.Chunk
+	(*RecordHeader)(nil),          // 28: segue.RecordHeader
+	(*Directory)(nil),             // 29: segue.Directory
+	(*HashRange)(nil),             // 30: segue.HashRange
+	(*Damage)(nil),                // 31: segue.Damage
 }
 var file_seguepb_log_proto_depIdxs = []int32{
-	30, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
-	31, // 1: segue.LogEnd.directory:type_name -> segue.Directory
-	30, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
-	31, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
-	32, // 4: segue.LogRecord.range:type_name -> segue.HashRange
+	28, // 0: segue.LogRequest.known_directory:type_name -> segue.RecordHeader
+	29, // 1: segue.LogEnd.directory:type_name -> segue.Directory
+	28, // 2: segue.ReadIndexesRequest.known_directory:type_name -> segue.RecordHeader
+	29, // 3: segue.ReadIndexes.directory:type_name -> segue.Directory
+	30, // 4: segue.LogRecord.range:type_name -> segue.HashRange
 	6,  // 5: segue.AppendRequest.records:type_name -> segue.LogRecord
 	7,  // 6: segue.AppendIfRequest.append:type_name -> segue.AppendRequest
 	8,  // 7: segue.AppendIfRequest.token:type_name -> segue.AppendToken
 	0,  // 8: segue.AppendResponse.outcome:type_name -> segue.AppendOutcome
-	16, // 9: segue.AppendResponse.status:type_name -> segue.AppendStatus
+	14, // 9: segue.AppendResponse.status:type_name -> segue.AppendStatus
 	9,  // 10: segue.AppendBatchRequest.requests:type_name -> segue.AppendIfRequest
-	16, // 11: segue.AppendBatchResponse.status:type_name -> segue.AppendStatus
-	15, // 12: segue.AppendBatchResponse.results:type_name -> segue.AppendResult
+	14, // 11: segue.AppendBatchResponse.status:type_name -> segue.AppendStatus
+	13, // 12: segue.AppendBatchResponse.results:type_name -> segue.AppendResult
 	10, // 13: segue.AppendResult.response:type_name -> segue.AppendResponse
 	8,  // 14: segue.AppendStatus.token:type_name -> segue.AppendToken
-	32, // 15: segue.LogSelector.range:type_name -> segue.HashRange
-	17, // 16: segue.FollowRequest.selectors:type_name -> segue.LogSelector
-	17, // 17: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
+	30, // 15: segue.LogSelector.range:type_name -> segue.HashRange
+	15, // 16: segue.FollowRequest.selectors:type_name -> segue.LogSelector
+	15, // 17: segue.ReadTailRequest.selector:type_name -> segue.LogSelector
 	6,  // 18: segue.LogBatch.records:type_name -> segue.LogRecord
-	22, // 19: segue.LogAssignment.shards:type_name -> segue.ShardLogState
-	32, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
-	22, // 21: segue.LogReport.shards:type_name -> segue.ShardLogState
-	33, // 22: segue.LogReport.damages:type_name -> segue.Damage
-	29, // 23: segue.RequestIDPart.chunks:type_name -> segue.RequestIDPart.Chunk
-	33, // 24: segue.RepairLogResponse.damages:type_name -> segue.Damage
+	20, // 19: segue.LogAssignment.shards:type_name -> segue.ShardLogState
+	30, // 20: segue.ShardLogState.range:type_name -> segue.HashRange
+	20, // 21: segue.LogReport.shards:type_name -> segue.ShardLogState
+	31, // 22: segue.LogReport.damages:type_name -> segue.Damage
+	27, // 23: segue.RequestIDPart.chunks:type_name -> segue.RequestIDPart.Chunk
+	31, // 24: segue.RepairLogResponse.damages:type_name -> segue.Damage
 	7,  // 25: segue.Log.Append:input_type -> segue.AppendRequest
 	9,  // 26: segue.Log.AppendIf:input_type -> segue.AppendIfRequest
-	13, // 27: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
-	13, // 28: segue.Log.AppendChain:input_type -> segue.AppendBatchRequest
-	11, // 29: segue.Log.RuleOutPrefixes:input_type -> segue.RuleOutPrefixesRequest
-	1,  // 30: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
-	1,  // 31: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
-	1,  // 32: segue.Log.GetReadIndex:input_type -> segue.LogRequest
-	18, // 33: segue.Log.Follow:input_type -> segue.FollowRequest
-	19, // 34: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
-	1,  // 35: segue.Log.RunBarrier:input_type -> segue.LogRequest
-	1,  // 36: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
-	1,  // 37: segue.Log.WaitForRelease:input_type -> segue.LogRequest
-	2,  // 38: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
-	2,  // 39: segue.Log.TransferRequestIDs:input_type -> segue.FinishHandoverRequest
-	24, // 40: segue.Log.ReportDamage:input_type -> segue.LogRange
-	27, // 41: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
-	24, // 42: segue.Log.GetRequestIDs:input_type -> segue.LogRange
-	10, // 43: segue.Log.Append:output_type -> segue.AppendResponse
-	10, // 44: segue.Log.AppendIf:output_type -> segue.AppendResponse
-	14, // 45: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
-	14, // 46: segue.Log.AppendChain:output_type -> segue.AppendBatchResponse
-	12, // 47: segue.Log.RuleOutPrefixes:output_type -> segue.RuleOutPrefixesResponse
-	16, // 48: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
-	16, // 49: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
-	3,  // 50: segue.Log.GetReadIndex:output_type -> segue.LogEnd
-	20, // 51: segue.Log.Follow:output_type -> segue.LogBatch
-	20, // 52: segue.Log.ReadTail:output_type -> segue.LogBatch
-	3,  // 53: segue.Log.RunBarrier:output_type -> segue.LogEnd
-	3,  // 54: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
-	3,  // 55: segue.Log.WaitForRelease:output_type -> segue.LogEnd
-	3,  // 56: segue.Log.FinishHandover:output_type -> segue.LogEnd
-	26, // 57: segue.Log.TransferRequestIDs:output_type -> segue.RequestIDPart
-	3,  // 58: segue.Log.ReportDamage:output_type -> segue.LogEnd
-	28, // 59: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
-	25, // 60: segue.Log.GetRequestIDs:output_type -> segue.GetRequestIDsResponse
-	43, // [43:61] is the sub-list for method output_type
-	25, // [25:43] is the sub-list for method input_type
+	11, // 27: segue.Log.AppendBatch:input_type -> segue.AppendBatchRequest
+	11, // 28: segue.Log.AppendChain:input_type -> segue.AppendBatchRequest
+	1,  // 29: segue.Log.GetAppendStatus:input_type -> segue.LogRequest
+	1,  // 30: segue.Log.SyncAppendStatus:input_type -> segue.LogRequest
+	1,  // 31: segue.Log.GetReadIndex:input_type -> segue.LogRequest
+	16, // 32: segue.Log.Follow:input_type -> segue.FollowRequest
+	17, // 33: segue.Log.ReadTail:input_type -> segue.ReadTailRequest
+	1,  // 34: segue.Log.RunBarrier:input_type -> segue.LogRequest
+	1,  // 35: segue.Log.RefreshDirectory:input_type -> segue.LogRequest
+	1,  // 36: segue.Log.WaitForRelease:input_type -> segue.LogRequest
+	2,  // 37: segue.Log.FinishHandover:input_type -> segue.FinishHandoverRequest
+	2,  // 38: segue.Log.TransferRequestIDs:input_type -> segue.FinishHandoverRequest
+	22, // 39: segue.Log.ReportDamage:input_type -> segue.LogRange
+	25, // 40: segue.Log.RepairLog:input_type -> segue.RepairLogRequest
+	22, // 41: segue.Log.GetRequestIDs:input_type -> segue.LogRange
+	10, // 42: segue.Log.Append:output_type -> segue.AppendResponse
+	10, // 43: segue.Log.AppendIf:output_type -> segue.AppendResponse
+	12, // 44: segue.Log.AppendBatch:output_type -> segue.AppendBatchResponse
+	12, // 45: segue.Log.AppendChain:output_type -> segue.AppendBatchResponse
+	14, // 46: segue.Log.GetAppendStatus:output_type -> segue.AppendStatus
+	14, // 47: segue.Log.SyncAppendStatus:output_type -> segue.AppendStatus
+	3,  // 48: segue.Log.GetReadIndex:output_type -> segue.LogEnd
+	18, // 49: segue.Log.Follow:output_type -> segue.LogBatch
+	18, // 50: segue.Log.ReadTail:output_type -> segue.LogBatch
+	3,  // 51: segue.Log.RunBarrier:output_type -> segue.LogEnd
+	3,  // 52: segue.Log.RefreshDirectory:output_type -> segue.LogEnd
+	3,  // 53: segue.Log.WaitForRelease:output_type -> segue.LogEnd
+	3,  // 54: segue.Log.FinishHandover:output_type -> segue.LogEnd
+	24, // 55: segue.Log.TransferRequestIDs:output_type -> segue.RequestIDPart
+	3,  // 56: segue.Log.ReportDamage:output_type -> segue.LogEnd
+	26, // 57: segue.Log.RepairLog:output_type -> segue.RepairLogResponse
+	23, // 58: segue.Log.GetRequestIDs:output_type -> segue.GetRequestIDsResponse
+	42, // [42:59] is the sub-list for method output_type
+	25, // [25:42] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2369,7 +2259,7 @@ func file_seguepb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_log_proto_rawDesc), len(file_seguepb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,7 +23,6 @@ const (
 	Log_AppendIf_FullMethodName           = "/segue.Log/AppendIf"
 	Log_AppendBatch_FullMethodName        = "/segue.Log/AppendBatch"
 	Log_AppendChain_FullMethodName        = "/segue.Log/AppendChain"
-	Log_RuleOutPrefixes_FullMethodName    = "/segue.Log/RuleOutPrefixes"
 	Log_GetAppendStatus_FullMethodName    = "/segue.Log/GetAppendStatus"
 	Log_SyncAppendStatus_FullMethodName   = "/segue.Log/SyncAppendStatus"
 	Log_GetReadIndex_FullMethodName       = "/segue.Log/GetReadIndex"
@@ -55,8 +54,6 @@ type LogClient interface {
 	// AppendIf for rows of one key that share a token, of which each is computed from the previous one. It admits a prefix
 	// of them, with no other write of that key in between. The results are in the order of the requests.
 	AppendChain(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (*AppendBatchResponse, error)
-	// Looks up request IDs by their first 8 bytes, in several logs and without waiting. It logs nothing.
-	RuleOutPrefixes(ctx context.Context, in *RuleOutPrefixesRequest, opts ...grpc.CallOption) (*RuleOutPrefixesResponse, error)
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*AppendStatus, error)
 	// GetAppendStatus, but returns only when the appends that the token counts are logged.
@@ -136,16 +133,6 @@ func (c *logClient) AppendChain(ctx context.Context, in *AppendBatchRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AppendBatchResponse)
 	err := c.cc.Invoke(ctx, Log_AppendChain_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *logClient) RuleOutPrefixes(ctx context.Context, in *RuleOutPrefixesRequest, opts ...grpc.CallOption) (*RuleOutPrefixesResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RuleOutPrefixesResponse)
-	err := c.cc.Invoke(ctx, Log_RuleOutPrefixes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -316,8 +303,6 @@ type LogServer interface {
 	// AppendIf for rows of one key that share a token, of which each is computed from the previous one. It admits a prefix
 	// of them, with no other write of that key in between. The results are in the order of the requests.
 	AppendChain(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error)
-	// Looks up request IDs by their first 8 bytes, in several logs and without waiting. It logs nothing.
-	RuleOutPrefixes(context.Context, *RuleOutPrefixesRequest) (*RuleOutPrefixesResponse, error)
 	// Returns when the owner acknowledges writes.
 	GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error)
 	// GetAppendStatus, but returns only when the appends that the token counts are logged.
@@ -365,9 +350,6 @@ func (UnimplementedLogServer) AppendBatch(*AppendBatchRequest, grpc.ServerStream
 }
 func (UnimplementedLogServer) AppendChain(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AppendChain not implemented")
-}
-func (UnimplementedLogServer) RuleOutPrefixes(context.Context, *RuleOutPrefixesRequest) (*RuleOutPrefixesResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RuleOutPrefixes not implemented")
 }
 func (UnimplementedLogServer) GetAppendStatus(context.Context, *LogRequest) (*AppendStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAppendStatus not implemented")
@@ -490,24 +472,6 @@ func _Log_AppendChain_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LogServer).AppendChain(ctx, req.(*AppendBatchRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Log_RuleOutPrefixes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RuleOutPrefixesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LogServer).RuleOutPrefixes(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Log_RuleOutPrefixes_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LogServer).RuleOutPrefixes(ctx, req.(*RuleOutPrefixesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -750,10 +714,6 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AppendChain",
 			Handler:    _Log_AppendChain_Handler,
-		},
-		{
-			MethodName: "RuleOutPrefixes",
-			Handler:    _Log_RuleOutPrefixes_Handler,
 		},
 		{
 			MethodName: "GetAppendStatus",

@@ -44,8 +44,12 @@ These are CPU µs per written row on generation 2, at 25,000 rows/s in 500 calls
 The first two changes are the owners', and were not measured separately. The third, in "Make resend lookups and delivery notices cheaper", gained nothing in the proxies and is reverted.
 The sum is about 40 µs, above the target of 35. Each write still sends three lookups to each of its logs, each as a whole `AppendIfRequest`. One message with the packed prefixes of a log is the next step.
 
-### One call with packed prefixes
+**Tried: one typed call with packed prefixes.** It has two lists for all the lookups of an owner, and its callers share one result. Both builds ran at the same time for 15 s, with the [copies](chunk-copies.md).
 
-`RuleOutPrefixes` has two packed lists for all the lookups of an owner, and its callers share one result. An owner without it gets the empty appends.
+| Build | Proxies | Log owners | Sum |
+| --- | --- | --- | --- |
+| Empty appends | 22.3, 22.5, 21.3 | 16.5, 16.1, 14.7 | 38.8, 38.6, 36.0 |
+| Packed prefixes | 22.3, 22.1, 21.2 | 15.9, 15.7, 14.7 | 38.2, 37.8, 35.9 |
 
-CPURESULTS
+A profile had suggested 2 µs, so that guess was wrong. Half a microsecond does not pay for a second protocol beside the one that released owners need. It stays in the history as
+"Look up a batch's request prefixes in one typed call". The target of 35 µs is still missed. The profile is flat: of a proxy's time, scheduling takes 15%, allocation 11%, system calls 10% and encoding 8%.

@@ -42,28 +42,15 @@ type appendBatch struct {
 	// attempts has nil for those that have a result.
 	attempts  []*batchedAttempt
 	byteCount int
-	timer     batchTimer
-}
-
-// batchTimer sends a batch once.
-type batchTimer struct{ timer *time.Timer }
-
-// startBatchTimer calls send at the next time of key.
-func startBatchTimer(key batchKey, send func()) batchTimer {
-	delay := key.interval - time.Duration(time.Now().Add(key.leadTime).UnixNano())%key.interval
-	return batchTimer{time.AfterFunc(delay, func() {
-		syncutil.GrowStack()
-		send()
-	})}
+	timer     *time.Timer
 }
 
 type resultStream = grpc.ServerStreamingClient[seguepb.AppendBatchResponse]
 
 // openBatches has the batches that wait for their time.
 type openBatches struct {
-	mutex        sync.Mutex
-	byKey        map[batchKey]*appendBatch
-	lookupsByKey map[batchKey]*lookupBatch
+	mutex sync.Mutex
+	byKey map[batchKey]*appendBatch
 	// closedLoop counts the appends of writes as arrivals, and lookupLoop their lookups.
 	closedLoop, lookupLoop closedLoopDetector
 }
@@ -167,10 +154,7 @@ func (c *Client) addWrite(attempts []batchedAttempt, interval time.Duration) {
 func (c *Client) addArrivalLocked(detector *closedLoopDetector) {
 	if detector.addArrival(c.config.Clock()) {
 		for _, batch := range c.batches.byKey {
-			batch.timer.sendAfter(closedLoopDelay)
-		}
-		for _, batch := range c.batches.lookupsByKey {
-			batch.timer.sendAfter(closedLoopDelay)
+			batch.sendAfter(closedLoopDelay)
 		}
 	}
 }
@@ -183,7 +167,7 @@ func (c *Client) finishWrite(interval time.Duration) {
 }
 
 // sendAfter does nothing if the batch is being sent.
-func (b batchTimer) sendAfter(delay time.Duration) {
+func (b *appendBatch) sendAfter(delay time.Duration) {
 	if b.timer.Stop() {
 		b.timer.Reset(delay)
 	}
@@ -193,7 +177,11 @@ func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 	batch := c.batches.byKey[key]
 	if batch == nil {
 		batch = &appendBatch{}
-		batch.timer = startBatchTimer(key, func() { c.sendBatch(key, batch) })
+		delay := key.interval - time.Duration(time.Now().Add(key.leadTime).UnixNano())%key.interval
+		batch.timer = time.AfterFunc(delay, func() {
+			syncutil.GrowStack()
+			c.sendBatch(key, batch)
+		})
 		c.batches.byKey[key] = batch
 	}
 	if attempt.marker != nil {
@@ -203,7 +191,7 @@ func (c *Client) addToBatchLocked(key batchKey, attempt *batchedAttempt) {
 	batch.byteCount += attempt.byteCount
 	if batch.byteCount >= maxBatchBytes {
 		delete(c.batches.byKey, key)
-		batch.timer.sendAfter(0)
+		batch.sendAfter(0)
 	}
 }
 

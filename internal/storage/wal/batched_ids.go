@@ -7,26 +7,32 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// The first attempts of notices share one AppendBatch call for each owner. In a batch, a request without records is a
-// lookup if it has Retry, and otherwise a notice. An owner of d58eb88 answers such a notice with CONFLICT, so its sender
-// repeats it alone.
+// A write needs several lookups and a notice in each of its logs. Their first attempts share one AppendBatch call for
+// each owner. In a batch, a request without records is a lookup if it has Retry, and otherwise a notice. An owner of
+// d58eb88 answers such a notice with CONFLICT, so its sender repeats it alone.
 
 const (
 	// immediateInterval is the batch interval of a request that must not wait.
 	immediateInterval = time.Microsecond
 	// minNoticeInterval lets the delivery notices of one write share their batches. On a busy log, they join the appends.
 	minNoticeInterval = time.Millisecond
+	// lookupLeadDivisor gives the part of the batch interval by which lookups precede the appends that depend on them.
+	lookupLeadDivisor = 8
 )
 
 func isBatchedNotice(request *seguepb.AppendIfRequest) bool {
 	return len(request.Append.Records) == 0 && !request.Append.Retry
 }
 
-// ruleOutByEmptyAttempts is RuleOutRequests for an owner without RuleOutPrefixes.
-func (c *Client) ruleOutByEmptyAttempts(ctx context.Context, lookups []*Request, key batchKey) (areAbsent []bool) {
-	attempts := make([]*Request, len(lookups))
+// RuleOutRequests reports, for each lookup, whether FindRequest would return false. It makes one attempt, so false
+// proves nothing. With precedesBatch, AppendInBatches follows, so the lookups wait until shortly before that batch.
+func (c *Client) RuleOutRequests(ctx context.Context, lookups []*Request, precedesBatch bool) (areAbsent []bool) {
+	key, attempts := batchKey{interval: immediateInterval}, make([]*Request, len(lookups))
 	for index, lookup := range lookups {
 		attempts[index] = lookup.makeLookupAttempt()
+		if interval := c.getBatchInterval(lookup.Log); precedesBatch && interval > key.interval {
+			key = batchKey{interval: interval, leadTime: interval / lookupLeadDivisor}
+		}
 	}
 	for _, response := range c.sendEmptyAttempts(ctx, attempts, key) {
 		areAbsent = append(areAbsent, response.GetOutcome() == seguepb.AppendOutcome_APPEND_OUTCOME_CONFLICT)

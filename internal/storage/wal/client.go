@@ -76,7 +76,7 @@ func NewClient(config ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
 	client.windowLimiter, client.totalTailMemory = newWindowLimiter(), newRecordMemory()
-	client.batches.byKey, client.batches.lookupsByKey = map[batchKey]*appendBatch{}, map[batchKey]*lookupBatch{}
+	client.batches.byKey = map[batchKey]*appendBatch{}
 	client.directoryReads.execute = client.fetchDirectory
 	return client
 }
@@ -129,8 +129,6 @@ type route struct {
 	predecessor atomic.Pointer[route]
 	// unresponsive is set while the bucket answers read indexes before the owner does.
 	unresponsive atomic.Bool
-	// lacksPrefixLookups is set once the owner has refused RuleOutPrefixes as unknown.
-	lacksPrefixLookups atomic.Bool
 	// status is the owner's latest answer, or nil.
 	status atomic.Pointer[appendStatus]
 }
