@@ -83,3 +83,5 @@ The early write of the key counts only if a read after the validation still find
 An independent tester (a model) cut a zone off from the other nodes. Its proxy failed `/readyz`, but kept the calls in progress: each search ran into its timeout of 10 s, and a write hung for 25 s. A killed proxy failed no call.
 
 A proxy that has reached neither a log owner nor etcd for 1 s more than `--drain-delay` now closes its gRPC connections, once. A GOAWAY would move only the later calls, and a refusal could be repeated on the same connection. REST requests still wait, since their clients repeat nothing.
+
+In one run of that test afterwards, no call failed, and the longest search and write took 5 s.
