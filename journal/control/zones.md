@@ -75,6 +75,7 @@ The longest write of `zone` took 5.1 to 6.1 s. One small run on a busy host divi
 their limit, and an SDK's sixth retry comes after 3.6 s.
 
 With all three changes, one run on a host with a load of 90 had 21 retries, and no failed write. The log was active after 3.1 s, and the longest write took 4.3 s; the backlog took the rest. The changes were not measured separately.
+One full-size run on a quiet host had no failed write, and still missed both targets: the longest write took 4.7 s, and the recovered window 52 ms.
 
 The early write of the key counts only if a read after the validation still finds it, because the validation can lead to another etcd.
 
