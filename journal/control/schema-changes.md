@@ -55,3 +55,17 @@ One query node and one proxy, 128 dimensions, a store without latency, and a bus
 - A leader whose clock is ahead by more than the TTL when that is first set, or for ten times its error, removes live rows. Write times come from the proxies' clocks.
 - An unkeyed delete by key that names `_default` gets another ID if it is resent across the creation of the first partition.
 - `AlterCollectionSchema` answers `UNIMPLEMENTED`, on which pymilvus 3 calls `AddCollectionField`.
+
+## What an independent test found
+
+A tester (a model) lost a response, changed the schema, rewrote the rows from another client, and let pymilvus resend. Inserts and partial upserts were safe. **Deletes removed the newer rows** in three ways, because a delete
+by filter was identified by its compiled filter:
+
+| Change between the attempts | What changed in the filter | The identity now |
+| --- | --- | --- |
+| The partition is dropped and created again | Its ID | The partition's name |
+| The first partition is created, and the delete names `_default` | A delete of keys became one by filter. | The filter alone. A possible resend also looks for the delete of keys. |
+| A dynamic key becomes a field | A JSON path became a column. | The filter as the schema without added fields compiles it |
+
+The author had seen the second case, and taken it for a harmless change of an ID. The tester also found that a TTL which is dropped and set again, after a fast clock was corrected, moved the expiry clock below the cutoff.
+Every new row then vanished at once. That clock now never goes back.

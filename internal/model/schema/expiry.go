@@ -53,7 +53,9 @@ func SetTTL(record *seguepb.CollectionRecord, ttlSeconds, nowMs int64) error {
 		return nil
 	case schema.GetTtlSeconds() == 0:
 		ensureHiddenField(schema, WriteTimeField, nowMs, nowMs)
-		ensureRowRemoval(record).ClockUnixMs = nowMs
+		// A write is not older than the clock, which therefore must stay above the cutoff.
+		removal := ensureRowRemoval(record)
+		removal.ClockUnixMs = max(removal.GetClockUnixMs(), removal.GetCutoffUnixMs(), nowMs)
 	default:
 		raiseCutoff(
 			record,

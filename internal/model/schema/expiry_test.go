@@ -55,3 +55,12 @@ func TestExpiredRowsStayRemovedUnderALongerTTL(t *testing.T) {
 		require.False(t, isRemovedAt(record, expiryStartMs+5_000))
 	}
 }
+
+func TestNewTTLAfterACorrectedClockRemovesNoNewRow(t *testing.T) {
+	const correctedMs = expiryStartMs - 8*3_600_000
+	record := newExpiringRecord(t)
+	AdvanceExpiry(record, expiryStartMs+10_000, 10*time.Second)
+	require.NoError(t, SetTTL(record, 0, correctedMs))
+	require.NoError(t, SetTTL(record, expiryTTLSeconds, correctedMs))
+	require.False(t, isRemovedAt(record, max(correctedMs, record.GetRowRemoval().GetClockUnixMs())))
+}

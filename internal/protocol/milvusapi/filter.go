@@ -19,6 +19,15 @@ import (
 func parseFilter(
 	reservation *Reservation, collection *Collection, text string, templates map[string]*schemapb.TemplateValue,
 ) (*seguepb.Expression, error) {
+	return parseFilterForSchema(reservation, getSchema(collection), text, templates)
+}
+
+func parseFilterForSchema(
+	reservation *Reservation,
+	collectionSchema *seguepb.Schema,
+	text string,
+	templates map[string]*schemapb.TemplateValue,
+) (*seguepb.Expression, error) {
 	if text == "" {
 		return nil, nil
 	}
@@ -30,7 +39,7 @@ func parseFilter(
 		}
 		values[name] = value
 	}
-	expression, err := filter.ParseWithReservation(getSchema(collection), text, values, reservation.reserveExpansion)
+	expression, err := filter.ParseWithReservation(collectionSchema, text, values, reservation.reserveExpansion)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}

@@ -366,6 +366,55 @@ def test_keyed_resend_across_changes_does_not_undo_a_later_write(
     assert query_keys(client, name, "price == 2", partition_names=[DEFAULT]) == [1, 2]
 
 
+@pytest.mark.parametrize("partition", [DEFAULT, "us"])
+@pytest.mark.parametrize("expression", ["id in [777001]", "id >= 777001"])
+@pytest.mark.parametrize("options", [{}, {"client_request_id": "first"}])
+def test_resent_delete_keeps_a_later_row_across_a_change_of_partitions(
+    cluster: LocalCluster,
+    client: MilvusClient,
+    name: str,
+    partition: str,
+    expression: str,
+    options: Row,
+) -> None:
+    create_items(client, name, properties={"segue.deduplicate_by_request_id": "true"})
+    if partition != DEFAULT:
+        client.create_partition(name, partition)
+    client.insert(name, make_rows([777001]), partition_name=partition)
+
+    def refill_partition() -> None:
+        if partition != DEFAULT:
+            client.drop_partition(name, partition)
+        client.create_partition(name, "us")
+        client.insert(name, make_rows([777001], price=2), partition_name=partition)
+
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        writer = connect_through(relay)
+        relay.fault = Fault(BreakPoint.RESPONSE, b"777001", refill_partition)
+        with pytest.raises(Exception, match="outcome unknown"):
+            writer.delete(name, filter=expression, partition_name=partition, **options)
+        assert query_keys(client, name, "price == 2") == [777001]
+        writer.delete(name, filter=expression, partition_name=partition)
+    assert query_keys(client, name) == []
+
+
+def test_resent_delete_keeps_a_later_row_after_its_dynamic_key_became_a_field(
+    cluster: LocalCluster, client: MilvusClient, name: str
+) -> None:
+    create_items(client, name)
+    client.insert(name, make_rows([1], score=777001))
+
+    def rewrite_row() -> None:
+        add_field(client, name, "score")
+        client.upsert(name, make_rows([1], score=777001))
+
+    with start_relay(cluster.read_state()["endpoint"]) as relay:
+        relay.fault = Fault(BreakPoint.RESPONSE, b"777001", rewrite_row)
+        with pytest.raises(Exception, match="outcome unknown"):
+            connect_through(relay).delete(name, filter="score == 777001")
+    assert query_keys(client, name) == [1]
+
+
 def test_invalid_changes_are_refused(client: MilvusClient, name: str) -> None:
     create_items(client, name)
     nullable = {"nullable": True}
