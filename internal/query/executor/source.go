@@ -182,8 +182,15 @@ func (s *source) SelectBuckets() (selection ivf.BucketSelection, isFound bool) {
 		return selection, false
 	}
 	selection = ivf.BucketSelection{Buckets: buckets, RowCount: rowCount, Codes: nodeindex.GetOrderedCodes(sketch)}
-	selection.FirstRank, selection.EndRank = s.selection.FindCandidateRanks()
+	if selection.HasRanks = s.selection.HasCandidateRanks(); selection.HasRanks {
+		selection.FirstRank, selection.EndRank = s.selection.FindCandidateRanks()
+	}
 	return selection, true
+}
+
+// AppendCandidateRanks implements ivf.OrderedFilter.
+func (s *source) AppendCandidateRanks(ranks []uint32) []uint32 {
+	return s.selection.AppendCandidateRanks(ranks)
 }
 
 // AppendRows appends the matching rows.

@@ -1,5 +1,10 @@
 package filter
 
+import (
+	"math/bits"
+	"time"
+)
+
 // Sketch gives the owner of a Table the buckets of one scalar index, and holds what it derives from them for as long
 // as the index exists.
 type Sketch = sketch
@@ -45,15 +50,37 @@ func (s *Selection) FindLeadingBuckets() (leading *Sketch, buckets BucketSet, ro
 	return nil, buckets, 0
 }
 
-// FindCandidateRanks returns the ranks [first, end) in the index of FindLeadingBuckets whose rows AppendCandidates
-// appends, in that order. The range is empty unless the candidates are of that form.
-func (s *Selection) FindCandidateRanks() (first, end int) {
+// HasCandidateRanks reports whether the candidates are distinct ranks in the index of FindLeadingBuckets.
+func (s *Selection) HasCandidateRanks() bool {
 	leader := s.getLeader()
-	if len(s.conditions) != 1 || len(leader.spans) != 1 || leader.mayOverlap || leader.indexedRowCount != s.rowCount {
-		return 0, 0
-	}
-	if ranks := leader.spans[0]; ranks.index == leader.index && ranks.index.rowCount == s.rowCount {
-		return ranks.first, ranks.end
+	return leader != nil && leader.index != nil && !leader.mayOverlap &&
+		leader.indexedRowCount == s.rowCount && leader.index.rowCount == s.rowCount
+}
+
+// FindCandidateRanks needs HasCandidateRanks. It returns those ranks as [first, end), or an empty range unless they are
+// known to be consecutive.
+func (s *Selection) FindCandidateRanks() (first, end int) {
+	if spans := s.getLeader().spans; len(s.conditions) == 1 && len(spans) == 1 {
+		return spans[0].first, spans[0].end
 	}
 	return 0, 0
+}
+
+// AppendCandidateRanks needs HasCandidateRanks. It appends the rank of each row that AppendCandidates appends, in order.
+func (s *Selection) AppendCandidateRanks(result []uint32) []uint32 {
+	for _, ranks := range s.getLeader().spans {
+		for first := ranks.first; first < ranks.end; first += chunkRows {
+			chunk := span{ranks.index, first, min(first+chunkRows, ranks.end)}
+			if s.checkpoint.ShouldStop(time.Duration((chunk.end - first) * len(s.conditions))) {
+				return result
+			}
+			s.prefetchRanks(chunk)
+			for word, mask := range s.maskRanks(chunk) {
+				for ; mask != 0; mask &= mask - 1 {
+					result = append(result, uint32(first+maskRows*word+bits.TrailingZeros64(mask)))
+				}
+			}
+		}
+	}
+	return result
 }

@@ -20,10 +20,17 @@ func requireConsistentCandidates(t *testing.T, program *Program, table *Table, e
 	selection.Bind(program, table, table.Columns.Len(), nil)
 	if selection.EstimateCandidateCount() >= 0 {
 		candidates := selection.AppendCandidates(nil)
-		if first, end := selection.FindCandidateRanks(); first < end {
+		if selection.HasCandidateRanks() {
 			leading, _, _ := selection.FindLeadingBuckets()
 			require.Same(t, &selection.getLeader().index.sketch, leading, text)
-			require.Equal(t, selection.getLeader().index.rows[first:end], candidates, text)
+			sortedRows, rows := selection.getLeader().index.rows, selection.AppendCandidateRanks(nil)
+			for index, rank := range rows {
+				rows[index] = sortedRows[rank]
+			}
+			require.True(t, slices.Equal(candidates, rows), text)
+			if first, end := selection.FindCandidateRanks(); first < end {
+				require.Equal(t, sortedRows[first:end], candidates, text)
+			}
 		}
 		slices.Sort(candidates)
 		require.Len(t, slices.Compact(slices.Clone(candidates)), len(candidates), text)

@@ -13,7 +13,7 @@ import (
 // Codebook is a stored codebook and the tables that rank its lists. It is immutable and safe for concurrent use.
 type Codebook struct {
 	*rabitq.Codebook
-	squaredNorms []float32
+	centroidFactors []centroidFactors
 	groupTable
 	// ranking scores by the metric and RankBiases.
 	ranking scoreBiases
@@ -24,6 +24,9 @@ type Codebook struct {
 	// getGroupingFactor caches computeGroupingFactor.
 	getGroupingFactor func() float32
 }
+
+// centroidFactors repeats the scale of a centroid, so that its distance reads one cache line fewer.
+type centroidFactors struct{ scale, squaredNorm float32 }
 
 // NewCodebook derives the ranking tables of stored.
 func NewCodebook(stored *rabitq.Codebook) *Codebook {
@@ -53,7 +56,7 @@ func (c *Codebook) setRankBiases(biases []float32) {
 			c.rankOffsets[list] += 2*scale*simd.DotInt8(
 				negatedMean,
 				c.GetCentroidCodes(uint32(list)),
-			) - c.squaredNorms[list]
+			) - c.centroidFactors[list].squaredNorm
 		}
 	}
 	c.ranking = c.shiftBiases(c.rankOffsets)
@@ -61,12 +64,12 @@ func (c *Codebook) setRankBiases(biases []float32) {
 
 func (c *Codebook) prefetchCentroid(list uint32) {
 	simd.Prefetch(column.Cast[byte](c.GetCentroidCodes(list)))
-	simd.PrefetchValue(&c.squaredNorms[list])
-	simd.PrefetchValue(&c.Parameters.CentroidScales[list])
+	simd.PrefetchValue(&c.centroidFactors[list])
 }
 
 // computeCentroidDistance returns the squared distance of the centroid of list from a vector of the estimate space.
 func (c *Codebook) computeCentroidDistance(vector []float32, squaredNorm float32, list uint32) float32 {
 	dot := simd.DotInt8(vector, c.GetCentroidCodes(list))
-	return max(squaredNorm+c.squaredNorms[list]-2*c.Parameters.CentroidScales[list]*dot, 0)
+	factors := &c.centroidFactors[list]
+	return max(squaredNorm+factors.squaredNorm-2*factors.scale*dot, 0)
 }

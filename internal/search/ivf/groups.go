@@ -41,7 +41,7 @@ func (c *Codebook) resetGroups() {
 		)
 	}
 	rowCount := int(firstRows[groupCount])
-	c.squaredNorms, c.groupTable = make([]float32, c.ListCount()), groupTable{
+	c.centroidFactors, c.groupTable = make([]centroidFactors, c.ListCount()), groupTable{
 		starts:        starts,
 		firstRows:     firstRows,
 		centerCodes:   make([]int8, groupCount*c.CodeDimension),
@@ -105,16 +105,8 @@ func (c *Codebook) buildGroup(group int) {
 		row := c.firstRows[group] + list - start
 		c.offsets.SetRow(int(row), rounded)
 		addScaledCodes(rounded, c.centerScales[group], codes)
-		c.squaredNorms[list], c.nearest.rows[row], c.squaredErrors[list] = simd.Dot(
-			centroid,
-			centroid,
-		), simd.Dot(
-			rounded,
-			rounded,
-		), simd.SquaredL2(
-			centroid,
-			rounded,
-		)
+		c.centroidFactors[list] = centroidFactors{c.Parameters.CentroidScales[list], simd.Dot(centroid, centroid)}
+		c.nearest.rows[row], c.squaredErrors[list] = simd.Dot(rounded, rounded), simd.SquaredL2(centroid, rounded)
 	}
 }
 

@@ -131,8 +131,14 @@ func (p *plan) estimateListDistances(lists []uint32, distances []float32) {
 		if offset+prefetchLists < len(p.exactIndexes) {
 			p.prefetchListDistance(lists[p.exactIndexes[offset+prefetchLists]])
 		}
-		if offset >= 0 {
-			distances[p.exactIndexes[offset]] = p.getListDistance(lists[p.exactIndexes[offset]])
+		if offset < 0 {
+			continue
+		}
+		// Few of these lists are measured twice, and a store to listMeasures is a cache miss.
+		if index := p.exactIndexes[offset]; p.hasListDistance(lists[index]) {
+			distances[index] = p.listMeasures[lists[index]].distance
+		} else {
+			distances[index] = p.computeListDistance(lists[index])
 		}
 	}
 }

@@ -46,11 +46,14 @@ func extendBuffer[Element any](buffer *[]Element, count int) []Element {
 
 // listCandidates lists the filter's candidates in one source. Those of the lists that it has probed count as scanned.
 func (s *Searcher) listCandidates(p *plan, probed *probedSource) {
-	if selection := &probed.selection; selection.Codes != nil && selection.FirstRank < selection.EndRank {
+	switch selection := &probed.selection; {
+	case selection.Codes == nil || !selection.HasRanks:
+		s.lookUpCandidates(probed)
+	case selection.FirstRank < selection.EndRank:
 		probed.listedRows = selection.Codes.rankRows[selection.FirstRank:selection.EndRank]
 		probed.listedLists = selection.Codes.rankLists[selection.FirstRank:selection.EndRank]
-	} else {
-		s.lookUpCandidates(probed)
+	default:
+		s.gatherCandidates(probed)
 	}
 	wordCount := (len(probed.listedRows) + 63) / 64
 	probed.isListed, probed.scannedMasks = true, extendBuffer(&s.scannedBuffer, wordCount)
@@ -71,12 +74,24 @@ func (s *Searcher) listCandidates(p *plan, probed *probedSource) {
 	}
 }
 
+// gatherCandidates sets listedRows and listedLists from the ranks of the candidates.
+func (s *Searcher) gatherCandidates(probed *probedSource) {
+	start, codes := len(s.rowBuffer), probed.selection.Codes
+	s.rowBuffer = probed.filter.(OrderedFilter).AppendCandidateRanks(s.rowBuffer)
+	rows := s.rowBuffer[start:]
+	lists := extendBuffer(&s.listBuffer, len(rows))
+	for index, rank := range rows {
+		rows[index], lists[index] = codes.rankRows[rank], codes.rankLists[rank]
+	}
+	probed.listedRows, probed.listedLists = rows, lists
+}
+
 // lookUpCandidates sets listedRows and listedLists without OrderedCodes.
 func (s *Searcher) lookUpCandidates(probed *probedSource) {
 	start := len(s.rowBuffer)
 	s.rowBuffer = probed.filter.AppendCandidates(s.rowBuffer)
-	s.listBuffer = append(s.listBuffer, s.rowBuffer[start:]...)
-	probed.listedRows, probed.listedLists = s.rowBuffer[start:], s.listBuffer[start:]
+	probed.listedRows, probed.listedLists = s.rowBuffer[start:], extendBuffer(&s.listBuffer, len(s.rowBuffer)-start)
+	copy(probed.listedLists, probed.listedRows)
 	if index := s.sources[probed.source].Index; index != nil {
 		index.prefetchLists(probed.listedLists)
 		index.convertToLists(probed.listedLists)

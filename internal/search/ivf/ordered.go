@@ -42,7 +42,8 @@ type BucketSelection struct {
 	Buckets [maxBucketCount / 64]uint64
 	// RowCount is the number of rows in Buckets.
 	RowCount int
-	// Unless [FirstRank, EndRank) is empty, AppendCandidates appends the rows that have these ranks in the field, in order.
+	// HasRanks permits AppendCandidateRanks. Unless [FirstRank, EndRank) is empty, that appends these ranks.
+	HasRanks           bool
 	FirstRank, EndRank int
 	// Codes is ordered by the field. It may be nil, which changes the cost of a search but not its plan.
 	Codes *OrderedCodes
@@ -53,6 +54,8 @@ type OrderedFilter interface {
 	IndexedFilter
 	// SelectBuckets describes the most selective condition that MaskRows tests, if there is one.
 	SelectBuckets() (selection BucketSelection, isFound bool)
+	// AppendCandidateRanks appends, for each row that AppendCandidates appends, its rank in the field of SelectBuckets.
+	AppendCandidateRanks(ranks []uint32) []uint32
 }
 
 // CanOrderCodes reports whether OrderCodes can make searches of the index cheaper.

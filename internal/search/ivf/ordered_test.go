@@ -15,9 +15,14 @@ import (
 type orderedFilter struct {
 	*indexedFilter
 	selection ivf.BucketSelection
+	ranks     []uint32
 }
 
 func (f *orderedFilter) SelectBuckets() (ivf.BucketSelection, bool) { return f.selection, true }
+
+func (f *orderedFilter) AppendCandidateRanks(ranks []uint32) []uint32 {
+	return append(ranks, f.ranks...)
+}
 
 // drawOrderedFilter selects up to 4 ranges of buckets, and matches three quarters of their rows.
 func drawOrderedFilter(random *rand.Rand, buckets []byte, bucketCount int) *orderedFilter {
@@ -122,9 +127,17 @@ func TestListsOfRanksGiveTheHitsOfLookedUpLists(t *testing.T) {
 			ivf.BucketSelection{
 				Buckets:   [4]uint64{1},
 				RowCount:  rowCount,
+				HasRanks:  true,
 				FirstRank: first,
 				EndRank:   first + matchCount,
 			},
+			nil,
+		}
+		if random.IntN(2) == 0 {
+			for offset := range matchCount {
+				filter.ranks = append(filter.ranks, uint32(first+offset))
+			}
+			filter.selection.EndRank = first
 		}
 		sources[0].Filter = filter
 		query := ivf.Query{Vector: vector, Metric: metricL2, K: 10}

@@ -41,7 +41,7 @@ func (c *Codebook) findUnresolvedClusters() (clusters [][]uint32) {
 			continue
 		}
 		c.DecodeCentroid(seed, center)
-		squaredRadius := c.squaredNorms[seed] / (maxOffsetRatio * maxOffsetRatio)
+		squaredRadius := c.centroidFactors[seed].squaredNorm / (maxOffsetRatio * maxOffsetRatio)
 		// Nearby lists share a group, so this test keeps the search below quadratic time.
 		start, end := c.getGroupLists(c.findGroup(seed))
 		if len(c.findListsWithin(center, squaredRadius, start, end)) < minClusterLists {
