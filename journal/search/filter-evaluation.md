@@ -52,3 +52,10 @@ CPU seconds of the query nodes at 400,000 and 4 million rows:
 | And rows prefetched in batches of 64, since key order is random in a segment | 0.10 and 1.30 | 0.36 and 3.77 |
 
 Each is one run on a loaded host. A heap over the segments' next matches was rejected: a segment without matches would be read to its end for every page.
+
+## Substrings
+
+A `like` filter with a substring cost 80 to 125 ns per row of 57 bytes, most of it in the interpreter and in `matchPattern`. A scan of consecutive rows now compares three bytes of the pattern's longest literal
+at 64 offsets at a time, over the column's bytes without regard to rows. Only a row that has the literal is evaluated.
+
+An approximate search may test rows for a quarter of an exact scan's cost before it gives up. That budget assumed a fixed cost per scanned row, and now follows the filter's own estimate.

@@ -44,7 +44,7 @@ At this low rate, the fixed cost of a request is a large part of a plain search,
 
 Over 30 queries (10 at 10 million rows), each search found at least 99% of the hits of its exact form. The omitted first runs were up to 2.7 times as expensive; they include the build of the group field's index, and searches before any audit.
 
-`category` misses the target. Its groups are regions of the space, so each round fills few of them and scans the near lists again. The remedy is one scan whose threshold is that of the best groups, inside `ivf`; it is not built.
+`category` missed the target. Its groups are regions of the space, so each round fills few of them and scans the near lists again. [Quotas](#quotas) came later.
 
 The first guess for the multiple, 4 and then up to 32, was too high. Medians of 3 runs at 1 million rows, in ms, where a plain search took 2.0:
 
@@ -58,3 +58,23 @@ The first guess for the multiple, 4 and then up to 32, was too high. Medians of 
 | 1, 2, 1 | 2.7 | 4.3 | 4.2 | 5.4 | 10.1 | 19.6 |
 
 The code has 2 and 16. A largest multiple of 4 was slightly cheaper here, but by arithmetic needs about 7 rounds instead of 2 if a node has 15 variants of each product.
+
+## Quotas
+
+A search with an `ivf.Quota` keeps the best rows of each group, and prunes at the last of the best groups. A candidate of a full group costs one read of the group's column, and no rerank.
+The stopping rule does not apply, because its best rows would all be from the nearest group. The search instead probes a multiple of the lists that have improved a hit: 2 at effort 5, and 2.4 at effort 8.
+So it also ends if fewer groups exist than the limit. It then proves nothing about the rest, and a plain round follows.
+
+The first round stays plain. It suffices for small groups, and needs no copy of the group's column. In one shard of 330,000 SIFT vectors with 100 categories, at effort 8, where a plain search takes 250 µs and probes 435 lists:
+
+| Rounds | Selecting the groups, µs | Lists | Filling groups of 3, µs | Lists | Recall |
+| --- | --- | --- | --- | --- | --- |
+| Plain only | 1,099 | 1,206 | 1,531 | 2,177 | 1.000 |
+| A quota after a plain round that fills few groups (another run; its plain rounds took 1,265 and 1,743) | 779 | 839 | 1,303 | 1,340 | 0.995 |
+| **A quota as soon as a group is known** | 681 | 617 | 915 | 415 | 0.995 |
+| The same with a multiple of 3.4 | 614 | 687 | 1,255 | 620 | 0.997 |
+
+The times are the best of five passes on a busy host, and differ by about a fifth between runs.
+
+**Wrong guess:** that the multiple alone sets the recall. With 7 groups in tight clusters, the second option had 0.936, because its quota search had only a few hits left, and a round then often improves none by chance.
+A search for fewer than 5 rows is therefore plain. The chosen option has 0.99 on those rows.

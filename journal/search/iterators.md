@@ -79,3 +79,9 @@ expires on a node with other SIMD instructions, whose scores differ by rounding.
 pymilvus's `Collection.search_iterator` and Java's `searchIterator` carry only a short ID and the sum of the fingerprints. Without their view on either replica, they continue on the current rows if
 that sum is unchanged, and expire otherwise. If a replica has other rows under the ID and query of a first page, the proxy draws another ID. After 16 attempts, which takes thousands of
 equal iterators within 10 minutes, the older iterator loses its view. The sum has 32 bits. With a `radius`, they keep 26, partly in the ID, so their first page takes two searches.
+
+## The first pages of a large query iterator
+
+With an unindexed filter, 4 million rows took 13 to 41 times the CPU time of 400,000. We had suspected the pages before the key index exists. A profile per page showed one such page at both sizes.
+The excess was in the next 20 pages: until the filtered column was resident, each sorted the 100,000 rows that it had tested, and then verified nearly every block. That was 440 of 1,720 ms, and the sort was half of it.
+Rows that are on average less than a block apart are now verified as one range, without the sort.

@@ -60,20 +60,22 @@ func (t *literalTest) narrowMasks(e *evaluator, first, end int, masks []uint64, 
 	var found [MaxMaskCount]uint64
 	offsets, row := values.Offsets[first:end+1], 0
 	data := values.Data[:offsets[end-first]]
-	for start := int(offsets[0]); start+len(t.literal) <= len(data); start += chunkRows {
+	// foundEnd is the end of the last row that has the literal.
+	for start, foundEnd := int(offsets[0]), 0; start+len(t.literal) <= len(data); start = max(start+chunkRows, foundEnd) {
 		if e.checkpoint.ShouldStop(time.Duration(chunkRows / 8 * len(t.literal))) {
 			return
 		}
 		for word, mask := range t.maskStarts(data[start:], scratch) {
 			for ; mask != 0; mask &= mask - 1 {
 				offset := start + maskRows*word + bits.TrailingZeros64(mask)
-				if !bytes.HasPrefix(data[offset:], t.literal) {
+				if offset < foundEnd || !bytes.HasPrefix(data[offset:], t.literal) {
 					continue
 				}
 				for int(offsets[row+1]) <= offset {
 					row++
 				}
 				found[row/maskRows] |= 1 << (row % maskRows)
+				foundEnd = int(offsets[row+1])
 			}
 		}
 	}
