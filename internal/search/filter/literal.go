@@ -65,6 +65,7 @@ func (t *literalTest) narrowMasks(e *evaluator, first, end int, masks []uint64, 
 		if e.checkpoint.ShouldStop(time.Duration(chunkRows / 8 * len(t.literal))) {
 			return
 		}
+		simd.Prefetch(data[min(start+2*chunkRows, len(data)):min(start+3*chunkRows, len(data))])
 		for word, mask := range t.maskStarts(data[start:], scratch) {
 			for ; mask != 0; mask &= mask - 1 {
 				offset := start + maskRows*word + bits.TrailingZeros64(mask)
