@@ -34,7 +34,7 @@ func (e *executor) executeQuery() error {
 		if firstUnsorted == 0 {
 			collector.addRows(uint32(index), rows.findRows())
 		} else {
-			collector.addMatches(uint32(index), listRange(firstUnsorted, rows.rowCount))
+			collector.addMatches(uint32(index), listRange(firstUnsorted, rows.rowCount), rows.selection.Matches)
 		}
 		if len(e.hits) > maxResultRows {
 			return newTooLargeError(len(e.hits))
@@ -117,7 +117,7 @@ func (c *keyCollector) addRows(sourceIndex uint32, rows []uint32) {
 	}
 }
 
-func (c *keyCollector) addMatches(sourceIndex uint32, candidates []uint32) {
+func (c *keyCollector) addMatches(sourceIndex uint32, candidates []uint32, matchesFilter func(row uint32) bool) {
 	const batchRows = 64
 	rows := &c.sources[sourceIndex]
 	c.testedCount += len(candidates)
@@ -129,7 +129,7 @@ func (c *keyCollector) addMatches(sourceIndex uint32, candidates []uint32) {
 			rows.PrefetchRow(row)
 		}
 		for _, row := range batch {
-			if rows.Matches(row) {
+			if rows.isLive(row) && matchesFilter(row) {
 				c.addHit(ivf.Hit{Source: sourceIndex, Row: row})
 			}
 		}
@@ -179,7 +179,7 @@ func (c *keyCollector) mergeCursors(cursors []keyCursor) {
 					return c.compareKeys(candidate, bound) > 0
 				})
 			}
-			c.addMatches(uint32(index), candidates[:count])
+			c.addMatches(uint32(index), candidates[:count], c.sources[index].selection.MatchesSortedCandidate)
 			cursors[index].candidates = candidates[count:]
 		}
 		if len(c.hits) >= c.limit {

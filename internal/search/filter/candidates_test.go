@@ -44,6 +44,12 @@ func requireConsistentCandidates(t *testing.T, program *Program, table *Table, e
 			return !found
 		}), text)
 	}
+	if targets := program.AppendIndexTargets(nil); len(targets) > 0 && !targets[0].source.key.isElements {
+		sorted, _ := selection.FindSortedCandidates(targets[0])
+		require.False(t, slices.ContainsFunc(sorted, func(row uint32) bool {
+			return selection.MatchesSortedCandidate(row) != selection.Matches(row)
+		}), text)
+	}
 	// The odd size gives unaligned ranges.
 	const stepRows = 333
 	for first := 0; first < table.Columns.Len(); first += stepRows {

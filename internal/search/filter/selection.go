@@ -30,6 +30,8 @@ type Selection struct {
 	// Each conjunct of root is in conditions or in residuals. The first condition, the leader, has the fewest rows.
 	conditions []condition
 	residuals  []predicate
+	// unsortedConditions are those of conditions that a result of FindSortedCandidates can fail.
+	unsortedConditions []condition
 	// rowTests has the bucket tests of conditions that apply to every row.
 	rowTests []bucketTest
 	// undecidedColumns are those that Matches reads for most matching rows.
@@ -256,10 +258,12 @@ func (s *Selection) FindSortedCandidates(target IndexTarget) (rows []uint32, ind
 		return nil, 0
 	}
 	s.ensurePlan()
-	rows = index.rows
+	rows, s.unsortedConditions = index.rows, s.conditions
 	for position := range s.conditions {
 		if spans := s.conditions[position].spans; len(spans) == 1 && spans[0].index == index {
-			rows = spans[0].getRows()
+			if rows = spans[0].getRows(); s.conditions[position].isExact {
+				s.unsortedConditions = slices.Concat(s.conditions[:position], s.conditions[position+1:])
+			}
 			break
 		}
 	}
@@ -267,4 +271,10 @@ func (s *Selection) FindSortedCandidates(target IndexTarget) (rows []uint32, ind
 		rows = slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return int(row) >= s.rowCount })
 	}
 	return rows, min(index.rowCount, s.rowCount)
+}
+
+// MatchesSortedCandidate is Matches for a row from the last call of FindSortedCandidates. It does not test again the
+// condition that has selected those rows, and so reads no value for it.
+func (s *Selection) MatchesSortedCandidate(row uint32) bool {
+	return s.matchesConditions(s.unsortedConditions, row)
 }
