@@ -21,7 +21,16 @@ func TestScanByALiteralFindsTheRowsThatMatchOneByOne(t *testing.T) {
 	for index := range rows {
 		rows[index] = testRow{"id": index, "age": index % 4}
 		if index%11 != 0 {
-			rows[index]["name"] = generateText(pickOne(random, 3, 3, 20, 20, 300)+index%100/99*2*chunkRows, "a", "b", "c", "é", "%", "_", `\`)
+			rows[index]["name"] = generateText(
+				pickOne(random, 3, 3, 20, 20, 300)+index%100/99*2*chunkRows,
+				"a",
+				"b",
+				"c",
+				"é",
+				"%",
+				"_",
+				`\`,
+			)
 		}
 	}
 	table, testedCount := makeTable(t, rows), 0
