@@ -18,6 +18,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [How many lists a search probes](search/index-probing.md)
 - [What index version 2 and record version 2 leave out](search/index-v2-contents.md)
 - [The proxy predicts how many levels a filter needs](search/level-prediction.md)
+- [What a selective filter and a shop's search still cost](search/filter-costs.md)
 - [Iterators without server state](search/iterators.md)
 - [One key index per shard](search/key-index.md)
 - [Grouped and hybrid search](search/grouped-and-hybrid-search.md)

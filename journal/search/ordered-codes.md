@@ -57,3 +57,4 @@ A rare substring filter on 300,000 rows took 3.3 times the CPU of the exact sear
 A package test confirms the bound on the tested rows, so the rest has another cause. Recall audits and the proxy's repeated search are suspects; neither was checked.
 
 The cause is the proxy's hedge: an approximate search is sent to a second replica after at most 15 ms, and an exact one only after a second. We inferred that from 1.7 full scans per search in a profile.
+Later measurements [showed recall audits](filter-costs.md#a-rare-substring) instead.
