@@ -30,7 +30,7 @@ lists; the recall is about 0.01 lower. The records have no regions and no rounds
 
 The last check used none of these records: 21 shapes of an independent tester (a model) on a cluster, with new seeds. After audits had selected effort 5, the first 300 queries of each other query set had a recall of at least 0.984.
 `TestInnerProductRecallHoldsWithALargeCommonComponent` then showed that `minRankRatio`, which we had deleted, is still needed: its recall was 0.82.
-So is the ramp beyond the calibrated count. In `BenchmarkShape`, means of 8 rows among loose groups in 6 shards had 0.954 before, 0.942 without a ramp, and 0.961 with it. It adds 3% to the codes of `headline`, and 7% for its other clusters.
+So is the ramp beyond the calibrated count. In `BenchmarkShape`, means of 8 rows among loose groups in 6 shards had 0.954 before, 0.942 without a ramp, and 0.961 with it; 56 other cases had at least 0.983. It adds 3% to the codes of `headline`, and 7% for its other clusters.
 
 ## Results
 

@@ -2,7 +2,16 @@
 
 **Problem.** An unfiltered `headline` search took 610 to 740 µs over 6 shards: 40% in the scan kernel, 23% in reranking, and the rest in parts of under 8%. The goal was half.
 
-**The goal is missed.** [The group queue](group-queue.md) gained 10% with AVX2, and [the new stopping rule](distinct-lists.md) 3%. Nothing below is in the product.
+**The goal is missed.** [The group queue](group-queue.md) gained only with AVX2, and [the new stopping rule](distinct-lists.md) mostly at the default effort. One paired replay of the last release and the final
+code, which also has the other changes since then, gave these CPU µs and recalls:
+
+| Unfiltered search | Before | After |
+| --- | --- | --- |
+| Effort 5, AVX-512 | 805, 0.971 | 819, 0.972 |
+| Effort 5, AVX2 | 905, 0.971 | 841, 0.972 |
+| Effort 8, AVX-512 | 1,795, 0.993 | 945, 0.986 |
+
+Nothing below is in the product.
 
 ## Built and measured
 
@@ -13,9 +22,9 @@
 | "Queue the slices of a batch of lists at once" | 717 to 720 | Not timed apart |
 | "Prefetch the delete bits of a batch of candidates" | 720 to 713 | With the previous one, 2,748 to 2,925 |
 | "Screen the candidates that are no evidence": their stored rows are read before the filter and the sort | 713 to 714 | 2,925 to 2,801 |
-| 24,038 lists instead of 15,811, from `listsPerRootRow` = 8 | Not timed. The recall fell from 0.972 to 0.967. | |
+| 24,038 lists instead of 15,811, from `listsPerRootRow` = 8 | 784 to 770, but the recall fell from 0.972 to 0.967 | |
 
-Screening also read every copy of a repeated vector, and needed to know which segments a request holds open.
+The finer lists scan 54,000 codes instead of 73,000. Their slices cancel that, and the proxy's ranking rises from 63 to 74 µs. Screening also read every copy of a repeated vector, and needed to know which segments a request holds open.
 
 **Compact rows were not built, because index version 2 bounds their gain.** Its rows have 3 cache lines instead of 8, and an unfiltered search takes the same time: 613 and 612 µs, in separate runs. A copy in the merged
 order would also save the origins and the delete bits, which are 30 µs.
