@@ -56,7 +56,8 @@ The planner now prices a listed row at 56 ns, against 62 in the profile, and a r
 The fifth of the queries that are unlike the rows take two thirds of the time, and most of that is reranking. Copying the output fields was 2% of the query nodes in a cluster's profile.
 Without `difficultyDeviations`, the mix cost 18% less and those queries had a recall of 0.974; other data was not checked, so it stays.
 
-On a cluster with 2 million rows and 330 searches/s, the query nodes took 5,150 µs at a recall of 0.999, against 3,840 at 0.995 for a3fa6a5 (one run each). **The target of a third is far away.** That run preceded the shared proofs of classes and the new stopping rule.
+On a cluster with 2 million rows and 330 searches/s, the query nodes took 5,150 µs at a recall of 0.999, against 3,840 at 0.995 for a3fa6a5 (one run each). **The target of a third is far away.** With the shared proofs of classes and the new stopping rule, a later run took 4,050 µs at 0.996.
+The proxy took about 1,000 µs in both runs, against 690; that was not examined. At this low rate, fixed costs are a large part of each figure.
 
 ## A rare substring
 

@@ -78,3 +78,6 @@ The times are the best of five passes on a busy host, and differ by about a fift
 
 **Wrong guess:** that the multiple alone sets the recall. With 7 groups in tight clusters, the second option had 0.936, because its quota search had only a few hits left, and a round then often improves none by chance.
 A search for fewer than 5 rows is therefore plain. The chosen option has 0.99 on those rows.
+
+On the cluster of [Cost](#cost), with 1 million rows, `category` now costs 3.0 times a plain search (was 5.0), and 5.9 times with size 3 (was 10.0), **which still misses the target**. Those are means of two runs after a first one,
+not alternated with the former build. The recall over 30 queries fell to 0.970 and 0.989. The other four grouped searches cost 1.5 to 2.4 times a plain one, at a recall of 1.

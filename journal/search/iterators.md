@@ -86,3 +86,4 @@ With an unindexed filter, 4 million rows took 13 to 41 times the CPU time of 400
 The excess was in the next 20 pages: until the filtered column was resident, each sorted the 100,000 rows that it had tested, and then verified nearly every block. That was 440 of 1,720 ms, and the sort was half of it.
 Rows that are on average less than a block apart are now verified as one range, without the sort. That alone did not suffice: four runs had ratios of 14 to 21, because
 residency comes after 7 to 40 pages, depending on the load. A page also tested its rows against the key bound that had selected them, and so verified the key column too. It no longer does.
+Four runs on a host with a load of 80 then had ratios of 11 to 18, against a limit of 20.
