@@ -133,3 +133,7 @@ The load now meets its goals. The effort was 5 when we first looked, 20 s into t
   their reads. That timeout now grows with the parent's size.
 - **The first filter on a field built its indexes on one core per node,** for 17 million rows, while 30% of the searches needed them. That build now has the concurrency of a first load.
 - **In the restart, one replica could not carry a shard.** It needed about 5 cores. One machine that had lost none when its peer got a permit lost 3.5 of 8 a few seconds later. No permit can foresee that; this cluster has too little slack for such machines.
+
+## Fourth run
+
+Question: with those two fixes, does the upgrade fail no search if the traffic starts after the splits, and 24 query machines leave one replica of a shard enough cores despite other tenants?
