@@ -46,3 +46,33 @@ That commit precedes the proxy's own server and the later changes of the stoppin
 | --- | --- | --- |
 | Server CPU µs per written row | 94.5, 97.6, 95.8 | 111.7, 111.2, 111.1 |
 | Write p99, ms | 205, 203, 201 | 184, 197, 180 |
+
+## `headline` around 5ea03d1
+
+`--warmup 5s --baseline 20s`. No run failed a search or had a violation. Three pairs ran on a 32-core AMD EPYC without AVX-512, and one on a quiet Xeon with it.
+
+| | a3fa6a5, AMD | 0f6acdf, AMD | a3fa6a5, Xeon | 5ea03d1, Xeon |
+| --- | --- | --- | --- | --- |
+| Worst window, ms | 225, 75, 33 | 127, 73, 46 | 12 | 44 |
+| Server CPU µs per search | 1,921, 1,564, 1,626 | 1,906, 1,576, 1,572 | 1,295 | 1,329 |
+| Write p99, ms | 269 to 341 | 466 to 523 | 289 | 473 |
+| Retries | 0 | 12,304, 5,441, 6,384 | | 0 |
+
+That is no gain. [A refuted effort](../search/recall-audits.md#refutations-by-chance) probably explains the 44 ms. One run of 5ea03d1 on 2 million real SIFT vectors was valid, with 17.5 ms, 1,491 µs and a recall of 0.986.
+One of `capacity` took 576 µs, and 363 in its later stage.
+
+## The other scenarios, at 36fe489
+
+One run each on the AMD host, with `--warmup 5s --baseline 15s`. None had a violation. `zone`, `pangolin` and `shop` ended soon after `finalize`.
+
+| Scenario | Failed searches | Result |
+| --- | --- | --- |
+| `failure` | 0 | A worst window of 85 ms with 1 stolen core, and a write stall of 2.2 s |
+| `zone` | 0 | 33 ms from 10 s after the loss. Writes stalled for 5.1 s, and 12 had an unknown outcome. |
+| `slow` | 0 | 44 ms from 10 s after each slowdown |
+| `retrain` | **308,270** | See [two codebooks](../search/two-codebooks.md). |
+| `pangolin` | **175,524** | Saturated before the upgrade: 2,385 µs on query nodes and 428 on proxies |
+| `shop` at 2,000 searches/s | **18,247** | 16,600 µs on query nodes. The mean effort was still 7 after a minute. |
+
+At c2de121, `overload` met all its targets: 12,173 answers/s at a capacity of 11,490, and an admitted p99 of 37 ms. With generation 3 merged, `zone` had 52 ms, no failed write, and a stall of 4.7 s.
+Two pairs of `headline --until finalized` without and with that code took 1,534 and 1,443, and 1,495 and 1,481 µs after `finalize`. The first of each pair lost 2 cores in its worst window, so this shows no cost but cannot bound it at 3%.

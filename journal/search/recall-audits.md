@@ -112,6 +112,18 @@ A class without any decision now gets 1/2 for its first 512 audits at a proxy. I
 That still left 2 s at 2.5 times the load after each new codebook, in a small `retrain`. On a host that is sized for effort 5, they are its worst window. We first rejected keeping the efforts, because a proof on a collection's
 first thousand rows would then hold for its first hundred million. A class now outlasts a codebook whose list count is between the same powers of two. The audits continue, as under drift. The gain was not timed by itself.
 
+## Many rare classes
+
+`shop` has about a hundred classes, from 5 limits and 20 filter structures. Few have 20 searches/s at a proxy, so a small run stayed at effort 8, with a recall of 0.999 and 1.3 to 1.8 times the cost of effort 5.
+
+| Option | Result |
+| --- | --- |
+| A class is busy if its field is, and finds its own proof | By calculation 80,000 searches at half as much load again, or 320,000 at an eighth. |
+| Every class has the effort of the field | A hard minority would stay below the target. |
+| **Busy by the field, and an eighth of the evidence once the field's audits together have proved the effort** | Chosen: 9 audits without a loss. Only a class's first attempt gets that, because repeated attempts would keep a hard class at an insufficient effort for much of the time. |
+
+A class that is accepted wrongly is exposed like one after a shift of its queries. Only seeded tests cover this; its gain on a cluster was not measured by itself.
+
 ## The resulting rules
 
 ### An audit
