@@ -75,4 +75,8 @@ One run each on the AMD host, with `--warmup 5s --baseline 15s`. None had a viol
 | `shop` at 2,000 searches/s | **18,247** | 16,600 µs on query nodes. The mean effort was still 7 after a minute. |
 
 At c2de121, `overload` met all its targets: 12,173 answers/s at a capacity of 11,490, and an admitted p99 of 37 ms. With generation 3 merged, `zone` had 52 ms, no failed write, and a stall of 4.7 s.
+
+At 1065163, no search failed in one run each. `retrain` had a worst window of 1,454 ms with 4.7 stolen cores, and 2,280 µs per search in its reassignment. `pangolin` still saturated the host: 3,883 ms.
+`overload` **missed** two targets, with an admitted p99 of 51 ms and 4.3 times the other collection's p99. That commit delays a surge's first refusal by 0.25 s.
+
 Two pairs of `headline --until finalized` without and with that code took 1,534 and 1,443, and 1,495 and 1,481 µs after `finalize`. The first of each pair lost 2 cores in its worst window, so this shows no cost but cannot bound it at 3%.

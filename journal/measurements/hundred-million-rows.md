@@ -137,3 +137,18 @@ The load now meets its goals. The effort was 5 when we first looked, 20 s into t
 ## Fourth run
 
 Question: with those two fixes, does the upgrade fail no search if the traffic starts after the splits, and 24 query machines leave one replica of a shard enough cores despite other tenants?
+
+Commit "State the question of the fourth upgrade of 101 million rows", with 24 query machines of 8 cores and proxies of 6, without AVX-512. We started the traffic by hand 105 s after the load, when the 12 shards had spread over all nodes.
+**No search or write failed, but the run is not valid: writes stalled for 40.8 s.** It had no violation in 9,907 exact checks. The lowest recall was 0.963, and 0.959 without filters.
+
+| Stage | Seconds | p50, p99 (ms) | Median and worst window | Median p99 of the echo's seconds |
+| --- | --- | --- | --- | --- |
+| Baseline | 61 | 28, 2,893 | 1,597, 6,621 | 57 |
+| Restart | 10 | 29, 1,264 | 65, 1,258 | 115 |
+| Conversion | 281 | 14, 61 | 39, 1,258 | 49 |
+| Upgraded | 20 | 13, 32 | 33, 37 | 23 |
+
+The client machine lost 4 to 5 of its 8 cores from 6 s after the start of the traffic. The echo, which does no work, then took up to 6.8 s, while the query nodes used under 80 of their 192 cores. The stall is probably the generator's
+own, as in the second run; we did not prove that. It had lost no core in a test of 3 s before the load, so such a test is not enough. The generator needs two machines, or fewer cores.
+
+The effort was 5 within 3 s. The leader ejected no node. With 12 shards on separate nodes, a search cost 3,180 µs on the query nodes and 554 on the proxies late in the baseline, and the proxies sent 60 KB for it.
