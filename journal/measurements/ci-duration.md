@@ -21,7 +21,13 @@
 
 **Not chosen.**
 
-- `t.Parallel` in `wal` and `maintenance` gains nothing under the race detector: they need `GOMAXPROCS=1` there ([why](../log/log-takeover.md)).
+- `t.Parallel` in `wal` and `maintenance` gained nothing under the race detector: they need `GOMAXPROCS=1` there ([why](../log/log-takeover.md)).
 - Network namespaces would separate the ports, but need a privilege that a CI host may lack.
 - Other tests do not run beside `make test`, which uses every core. A saturated host fails tests with real timeouts: a history check that ran beside
   `make test-broken-builds` had 13,190 acknowledged writes and failed its coverage check, and had 55,665 in a run without it.
+
+## A crash of the race detector
+
+One CI run ended with SIGSEGV in `__tsan::SlotLock`, in the tests of `role/query`. It was the defect that [`wal` had met](../log/log-takeover.md): the timers of a synctest bubble share one detector context.
+Only two of the 23 packages that use bubbles avoided it. Eight goroutines that receive from `time.After(0)` crash in 4 of 4 runs, and in none of 3 with one processor.
+`bubble.RunTest` now limits the processors while a bubble runs, so the other tests keep their threads, and the linter forbids `synctest.Test`.

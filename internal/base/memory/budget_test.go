@@ -8,10 +8,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestBudgetCollectsGarbageWaitsAndRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var liveBytes, garbageBytes, collectionCount atomic.Int64
 		budget := &Budget{
 			GetLimitBytes: func() int64 { return runtimeBytes + 100*mebibyte },

@@ -7,15 +7,16 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestMonitorFollowsTheDataLimitAndTheHeap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const limitBytes, allocatedBytes = 2 << 30, 1 << 30
 		var monitor Monitor
 		pollUsage := func() Usage {

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestSleepEndsAtTheDurationOrTheDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cause := errors.New("test deadline")
 		ctx, cancel := context.WithTimeoutCause(t.Context(), 3*time.Second, cause)
 		defer cancel()
@@ -26,7 +27,7 @@ func TestSleepEndsAtTheDurationOrTheDeadline(t *testing.T) {
 }
 
 func TestPendingNotificationsEndOneSleep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		wake := make(chan struct{}, 1)
 		Notify(wake)
 		Notify(wake)

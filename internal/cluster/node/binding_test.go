@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/membership"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -94,7 +95,7 @@ func TestASecondBucketIsRefusedAndLeftUnchanged(t *testing.T) {
 
 func TestASecondEtcdIsRefusedEvenWhileTheFirstIsDown(t *testing.T) {
 	for _, isDown := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			bucket, etcd, otherEtcd := newBucket(t, "first"), &memoryEtcd{}, &memoryEtcd{}
 			running := newRunningNode(t, bucket, etcd)
 			etcd.isDown = isDown
@@ -112,7 +113,7 @@ func TestASecondEtcdIsRefusedEvenWhileTheFirstIsDown(t *testing.T) {
 }
 
 func TestARejectedClaimDoesNotSucceedThroughALaterClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, otherEtcd := newBucket(t, "first"), &memoryEtcd{}
 		running := newRunningNode(t, bucket, &memoryEtcd{})
 		first := startBind(t, newBinding("first", bucket, otherEtcd))
@@ -126,7 +127,7 @@ func TestARejectedClaimDoesNotSucceedThroughALaterClaim(t *testing.T) {
 }
 
 func TestRunningNodesAdoptAnEmptyEtcdAfterOneClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, etcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
 		nodes := []*binding{newRunningNode(t, bucket, etcd), newRunningNode(t, bucket, etcd)}
 		for range 2 {
@@ -141,7 +142,7 @@ func TestRunningNodesAdoptAnEmptyEtcdAfterOneClaim(t *testing.T) {
 }
 
 func TestANodeThatReachesTheNewEtcdBeforeTheRunningNodesJoins(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
 		running := newRunningNode(t, bucket, etcd)
 		etcd.values.Clear()
@@ -152,7 +153,7 @@ func TestANodeThatReachesTheNewEtcdBeforeTheRunningNodesJoins(t *testing.T) {
 }
 
 func TestRestartedNodesTakeOverAndAPausedNodeStopsUsingTheOldEtcd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, newEtcd, start := newBucket(t, "first"), &memoryEtcd{}, time.Now()
 		paused := newRunningNode(t, bucket, &memoryEtcd{})
 		first := startBind(t, newBinding("first", bucket, newEtcd))
@@ -171,7 +172,7 @@ func TestRestartedNodesTakeOverAndAPausedNodeStopsUsingTheOldEtcd(t *testing.T) 
 }
 
 func TestOnlyOneOfTwoNewEtcdsGetsAnUnusedBucket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket := newBucket(t, "first")
 		newRunningNode(t, bucket, &memoryEtcd{})
 		first := startBind(t, newBinding("first", bucket, &memoryEtcd{}))
@@ -183,7 +184,7 @@ func TestOnlyOneOfTwoNewEtcdsGetsAnUnusedBucket(t *testing.T) {
 }
 
 func TestARunningNodeReplacesEtcdOnlyIfNoOtherNodeReachesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
 		moved, remaining := newRunningNode(t, bucket, etcd), newRunningNode(t, bucket, etcd)
 		moved.etcd = &memoryEtcd{}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 // slowComponent takes stopDuration to stop.
@@ -25,7 +25,7 @@ func (c slowComponent) Run(ctx context.Context) error {
 }
 
 func TestAProxyGetsItsDrainDelayBeforeOtherComponentsStop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		p := &process{config: Config{DrainDuration: 15 * time.Second}, env: &Env{
 			Registration: &seguepb.NodeRegistration{Capabilities: []string{CapabilityLog, CapabilityProxy}},
 			Logger:       slog.New(slog.DiscardHandler),

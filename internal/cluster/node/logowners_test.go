@@ -8,12 +8,12 @@ import (
 	"runtime"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -36,7 +36,7 @@ func requirePendingClaim(t *testing.T, result <-chan error) {
 }
 
 func TestNewEtcdWaitsUntilEveryLogOwnerHasWithdrawn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
 		moved, isMovedRecorded := newLogOwner(t, bucket, etcd, 0)
 		isolated, isIsolatedRecorded := newLogOwner(t, bucket, etcd, 1)
@@ -55,7 +55,7 @@ func TestNewEtcdWaitsUntilEveryLogOwnerHasWithdrawn(t *testing.T) {
 }
 
 func TestNodeWithAWrongEtcdDoesNotTakeOverAStoppedCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, etcd := newBucket(t, "first"), &memoryEtcd{}
 		newLogOwner(t, bucket, etcd, 0)
 		result := startBind(t, newBinding("misconfigured", bucket, &memoryEtcd{}))
@@ -69,7 +69,7 @@ func TestNodeWithAWrongEtcdDoesNotTakeOverAStoppedCluster(t *testing.T) {
 }
 
 func TestProcessWithALockOfALogOwnerWithdrawsForIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, newEtcd := newBucket(t, "first"), &memoryEtcd{}
 		crashed, _ := newLogOwner(t, bucket, &memoryEtcd{}, 0)
 		result := startBind(t, newBinding(crashed.nodeID, bucket, newEtcd))
@@ -82,7 +82,7 @@ func TestProcessWithALockOfALogOwnerWithdrawsForIt(t *testing.T) {
 }
 
 func TestOwnerThatRecordsItselfAfterAClaimDoesNotUseEtcd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket := newBucket(t, "first")
 		owner := newRunningNode(t, bucket, &memoryEtcd{})
 		result := startBind(t, newBinding("starting", bucket, &memoryEtcd{}))

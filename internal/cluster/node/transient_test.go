@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestTransientConnectionClosesOnlyAfterItsLastCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var used []*grpc.ClientConn
 		peers := NewPeers(grpc.WithUnaryInterceptor(
 			func(_ context.Context, _ string, duration, _ any, connection *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +19,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -42,7 +42,7 @@ func newTestConfig() Config {
 
 func runWithCluster(t *testing.T, config Config, test func(t *testing.T, c *testCluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, newTestCluster(t, config)) })
+	bubble.RunTest(t, func(t *testing.T) { test(t, newTestCluster(t, config)) })
 }
 
 func (c *testCluster) isConverted() bool { return c.manager.GetStorageStatus().GetConverted() }
@@ -75,7 +75,7 @@ func TestShardFlushesByVolumeAndByAgeAndTheLogIsTrimmed(t *testing.T) {
 
 func TestPipelinedFlushesCommitInOrderAndRestartAfterAFailure(t *testing.T) {
 	for _, firstError := range []error{nil, errors.New("injected")} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			c := newTestCluster(t, newTestConfig())
 			collectionID, released := c.createCollection("a", 1, noMetric), make(chan struct{})
 			c.change(func() {

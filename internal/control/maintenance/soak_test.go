@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/control/state"
 	"github.com/segue-db/segue/internal/control/throttle"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -399,7 +399,7 @@ func TestCompactionKeepsUpWithTheHeadlineLoadOnANoisyHost(t *testing.T) {
 	}{{1, 2, 300, time.Hour}, {2, 2, 300, 20 * time.Minute}, {3, 4, 400, 20 * time.Minute}} {
 		t.Run(fmt.Sprint("seed ", test.seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				c := newSoakCluster(t, test.seed, test.replicaCount, test.storeMiBPerSecond)
 				time.Sleep(time.Minute)
 				require.Less(t, c.measureConversion(), 300*time.Second)
@@ -417,7 +417,7 @@ func TestCompactionKeepsUpWithTheHeadlineLoadOnANoisyHost(t *testing.T) {
 
 func TestStoreThatCannotSustainTheWritesCausesBackpressure(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newSoakCluster(t, 1, 2, 60)
 		time.Sleep(20 * time.Minute)
 		result := c.measurePeriod(40 * time.Minute)
@@ -439,7 +439,7 @@ func TestConversionLimitRefusesNoWrite(t *testing.T) {
 	for _, limitMiBPerSecond := range []uint64{1, 14} {
 		t.Run(fmt.Sprint(limitMiBPerSecond, " MiB per second"), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				c := newSoakCluster(t, 1, 2, 300)
 				_, err := c.keeper.Update(t.Context(), func(cluster *seguepb.ClusterRecord) error {
 					cluster.ConversionLimitBytesPerSecond = limitMiBPerSecond * mebibyte

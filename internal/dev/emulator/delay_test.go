@@ -3,14 +3,15 @@ package emulator
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestDelayedWritesOverlapAndKeepTheirOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var received strings.Builder
 		writer, startTime := delayedWriter{destination: &received}, time.Now()
 		for index, delay := range []time.Duration{0, time.Second, time.Second, 0} {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -162,7 +163,7 @@ func TestBandwidthAndLatencyDelayBothDirections(t *testing.T) {
 }
 
 func TestSaturatedLinkDelaysSmallTransfers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var shared link
 		shared.setRate(256 << 20)
 		start := time.Now()

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/history"
 )
 
@@ -58,7 +58,7 @@ func TestScriptThatRarelySucceedsUnderLoadIsAViolation(t *testing.T) {
 }
 
 func TestScriptMustSucceedAfterTheFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		w, err := newTestWorkload(), errors.New("refused")
 		scripts := []*script{newFailingScript("recovering", 3, err), newFailingScript("broken", 1000, err)}
 		w.checkScriptsSucceed(t.Context(), scripts)

@@ -4,10 +4,11 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func listenOnLoopback(t *testing.T) net.Listener {
@@ -18,7 +19,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 }
 
 func TestSlowConnectionDelaysBytesAndItsCloseInOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		sender, receiver := net.Pipe()
 		connection := &slowConnection{Conn: sender, client: &slowClient{}}
 		connection.client.sendDelay.Store(int64(time.Second))

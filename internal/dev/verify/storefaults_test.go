@@ -3,10 +3,10 @@ package verify
 import (
 	"os"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
@@ -19,7 +19,7 @@ func TestStoreFaultThatCannotBeInjectedIsAViolation(t *testing.T) {
 	cluster, err := localcluster.Create(directory, localcluster.Config{BasePort: basePort})
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(directory))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		r := &run{workload: newTestWorkload(), cluster: cluster}
 		r.applyConditions(t.Context(), emulator.Conditions{Outage: true})
 		require.Regexp(t, "^fault-injection: set the store conditions .*Outage:true", formatViolations(r.workload))

@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestDecommissionOfALostNodeWaitsForTheConfiguredReplicas(t *testing.T) {
@@ -91,7 +91,7 @@ func TestClientLeavesTheConnectionOfAPausedProxy(t *testing.T) {
 }
 
 func TestLongCallIsRetriedAtASecondFailover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		results := []codes.Code{codes.Unavailable, codes.Unavailable, codes.AlreadyExists}
 		restore := func(context.Context, any, ...grpc.CallOption) (any, error) {
 			time.Sleep(time.Minute)

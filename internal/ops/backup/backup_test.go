@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -177,7 +177,7 @@ func TestConcurrentCreationAndPruneLeaveNoDamagedBackup(t *testing.T) {
 }
 
 func TestReadsDoNotExceedTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		bucket, startTime := objstore.NewMemory(), time.Now()
 		image := makeImage(t, bucket, 2*rangeBytes, rangeBytes)
 		_, err := NewLocation(

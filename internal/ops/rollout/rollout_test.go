@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
@@ -124,7 +124,7 @@ func (c *fakeCluster) runUpgrade(t *testing.T, until Stage) error {
 }
 
 func TestOneNodeOfEachRoleRestartsACanaryDurationBeforeTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newFakeCluster()
 		require.NoError(t, c.runUpgrade(t, StageRestarted))
 		require.Len(t, c.restartTimes, 6)
@@ -137,7 +137,7 @@ func TestOneNodeOfEachRoleRestartsACanaryDurationBeforeTheOthers(t *testing.T) {
 
 func TestCanaryWhoseReadsOtherReplicasAnswerHaltsTheRollout(t *testing.T) {
 	for unusedCount, expectedRestartCount := range map[uint64]int{10: 2, 6: 6} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			c, canaryCalls, oldCalls := newFakeCluster(), &seguepb.RequestCounts{}, &seguepb.RequestCounts{}
 			c.status.Nodes[0].RequestCounts = &seguepb.RequestCounts{
 				CallCounts: map[string]*seguepb.RequestCounts{"query0": canaryCalls, "query1": oldCalls},
@@ -160,7 +160,7 @@ func TestCanaryWhoseReadsOtherReplicasAnswerHaltsTheRollout(t *testing.T) {
 }
 
 func TestFailuresAfterTheLastRestartHaltBeforeTheGateCommits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c, counts := newFakeCluster(), &seguepb.RequestCounts{}
 		c.status.Nodes[0].RequestCounts = counts
 		c.onStatus = func() {
@@ -174,7 +174,7 @@ func TestFailuresAfterTheLastRestartHaltBeforeTheGateCommits(t *testing.T) {
 }
 
 func TestHaltWithdrawsTheDrainRequestsAndARepetitionContinues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newFakeCluster()
 		c.onRestart = func(id string) {
 			if id == "proxy1" {
@@ -191,7 +191,7 @@ func TestHaltWithdrawsTheDrainRequestsAndARepetitionContinues(t *testing.T) {
 }
 
 func TestNodeThatDoesNotReturnHaltsTheRollout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newFakeCluster()
 		c.onRestart = func(id string) { admin.FindNode(c.status, id).Ready = id != "query0" }
 		require.ErrorContains(t, c.runUpgrade(t, StageRestarted), "query0 has not joined the cluster within 1m0s")
@@ -200,7 +200,7 @@ func TestNodeThatDoesNotReturnHaltsTheRollout(t *testing.T) {
 }
 
 func TestHaltAfterFinalizationPausesConversion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newFakeCluster()
 		require.ErrorIs(t, c.runUpgrade(t, StageConverted), ErrHalted)
 		require.True(t, c.status.GetConversionPaused())

@@ -3,13 +3,13 @@ package milvusapi
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 type aliasTimeBackend struct {
@@ -27,7 +27,7 @@ func (b *aliasTimeBackend) SetAlias(context.Context, *seguepb.SetAliasRequest) e
 }
 
 func TestAliasCreationReturnsAfterEarlierNamesHaveExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		backend := &aliasTimeBackend{}
 		_, err := NewServer(
 			backend,

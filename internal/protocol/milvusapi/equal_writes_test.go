@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -20,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
@@ -453,7 +453,7 @@ func TestRefusedChangeOfTheJavaSDKIsRetriedAndEndsWithACodeThatItThrows(t *testi
 		{"grpc-java-netty/1.59", "Search", 1, codes.Unavailable},
 		{"grpc-python/1.70", "Upsert", 1, codes.Unavailable},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			ctx, info := addHeaders(
 				t,
 				"user-agent="+test.userAgent,

@@ -3,7 +3,6 @@ package milvusapi
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -78,7 +78,7 @@ func (leaderlessBackend) AlterCollection(ctx context.Context, _ *seguepb.AlterCo
 }
 
 func TestLoadOfALoadedCollectionSucceedsWithoutALeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		for state, expected := range map[string]error{loadedValue: nil, releasedValue: ErrUnavailable} {
 			_, backend := newTestServer(t, makeSchema())
 			backend.collection.Collection.Attributes[loadStateKey] = []byte(state)
@@ -92,7 +92,7 @@ func TestLoadOfALoadedCollectionSucceedsWithoutALeader(t *testing.T) {
 }
 
 func TestLoadWithoutALeaderReturnsBeforeAShortDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		_, backend := newTestServer(t, makeSchema())
 		backend.collection.Collection.Attributes[loadStateKey] = []byte(loadedValue)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

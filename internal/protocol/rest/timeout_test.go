@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -22,7 +22,7 @@ func (stalledBackend) Write(ctx context.Context, _ *milvusapi.WriteRequest) (mil
 }
 
 func TestRequestTimeoutHeaderIsInSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newFixture(t, 1<<30)
 		f.handler.server = milvusapi.NewServer(stalledBackend{f.memoryBackend})
 		for text, expected := range map[string]time.Duration{"90": 90 * time.Second, "0.25": 250 * time.Millisecond} {

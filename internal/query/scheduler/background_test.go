@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 // runBackground works for one second, and returns the share of it in which it was not paused, and the number of its
@@ -32,7 +33,7 @@ func runBackground(t *testing.T, background *Background, activeCount *atomic.Int
 
 func TestBackgroundWorkGetsAQuarterOfTheTimeWhileReadsOccupyHalfOfTheSlots(t *testing.T) {
 	for clientCount, expectedShare := range map[int]float64{0: 1, 1: 1, 2: 0.25, 16: 0.25} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			node := New(t.Context(), 4)
 			clients := startClients(node, clientCount, Task{}, 2*time.Second)
 			synctest.Wait()
@@ -46,7 +47,7 @@ func TestBackgroundWorkGetsAQuarterOfTheTimeWhileReadsOccupyHalfOfTheSlots(t *te
 
 func TestReplicasThatAnswerReadsTakeTurns(t *testing.T) {
 	for clientCount, expectedShare := range map[int]float64{0: 1, 1: 0.5} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			var replicas sync.WaitGroup
 			var activeCount atomic.Int64
 			for index := range uint32(turnCount) {
@@ -72,7 +73,7 @@ func TestReplicasThatAnswerReadsTakeTurns(t *testing.T) {
 
 // One client occupies one of three slots, which alone does not pause background work.
 func TestBackgroundWorkYieldsToAPeakUntilThatIsTheUsualLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node := New(t.Context(), 3)
 		measureShare := func() float64 {
 			share, _ := runBackground(t, node.NewBackground(), new(atomic.Int64))

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestBoundedNumberOfGoroutinesIsReusedUntilTheContextEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		node := New(ctx, 2)
 		countIdleGoroutines := func() int64 {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 type countingFlusher struct{ flushCount int }
@@ -17,7 +19,7 @@ type countingFlusher struct{ flushCount int }
 func (f *countingFlusher) Flush() { f.flushCount++ }
 
 func TestShortBatchRunsInlineWithOneFlushAndNoAllocation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node, output, executedCount := New(t.Context(), 4), &countingFlusher{}, 0
 		worker := node.NewWorker(func() { t.Error("the worker has detached") })
 		work := funcWork{execute: func() { executedCount++ }, finish: func(bool) {}}
@@ -34,7 +36,7 @@ func TestShortBatchRunsInlineWithOneFlushAndNoAllocation(t *testing.T) {
 
 func TestInlineWorkerDetachesAndFillsTheFreeSlotsAfterOneSlice(t *testing.T) {
 	for class, expectedDelay := range map[Class]time.Duration{Light: timeSlice, Scan: 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			node := New(t.Context(), 4)
 			var tasks sync.WaitGroup
 			for range 4 {
@@ -59,7 +61,7 @@ func TestInlineWorkerKeepsTheLastTasksOfABatch(t *testing.T) {
 		{10, 2, 200 * time.Microsecond, timeSlice},
 		{8, 1, 500 * time.Microsecond, maxInlineSlice},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			node := New(t.Context(), 4)
 			var tasks sync.WaitGroup
 			for index := range testCase.taskCount {
@@ -81,7 +83,7 @@ func TestLongReadsDelayALightReadByAtMostTwoSlices(t *testing.T) {
 		"searches of another collection": {CollectionID: 1, Class: Light},
 		"scans of the same collection":   {Class: Scan},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			node := New(t.Context(), 2)
 			clients := startClients(node, 256, heavy, 50*time.Millisecond)
 			for range 1000 {
@@ -104,7 +106,7 @@ type funcFlusher struct{ flush func() }
 func (f *funcFlusher) Flush() { f.flush() }
 
 func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const taskCount, cost = 15, 100 * time.Microsecond
 		node := New(t.Context(), 1)
 		clients := startClients(node, 16, Task{CollectionID: 1}, 7*cost)
@@ -133,7 +135,7 @@ func TestBatchOfAnotherCollectionRunsAndIsFlushedWithoutAnInterruptionByABacklog
 }
 
 func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node := New(t.Context(), 3)
 		costs := []time.Duration{100 * time.Microsecond, 700 * time.Microsecond, 10 * time.Millisecond}
 		var groups []*closedLoop
@@ -151,7 +153,7 @@ func TestCollectionsGetEqualTimeWhateverTheirClientsAndCosts(t *testing.T) {
 
 // The load alternates at random between idle periods and overloads of up to 2 s.
 func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const slotCount = 3
 		node, random := New(t.Context(), slotCount), rand.New(rand.NewPCG(3, 4))
 		var openCount, refusedCount atomic.Int64
@@ -181,7 +183,7 @@ func TestEveryTaskEndsOnceAndNoneIsRefusedWhileASlotIsFree(t *testing.T) {
 }
 
 func TestDescheduledNodeRefusesNoTask(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node := New(t.Context(), 1)
 		var tasks sync.WaitGroup
 		for index := range 10_000 {
@@ -203,7 +205,7 @@ func TestDescheduledNodeRefusesNoTask(t *testing.T) {
 }
 
 func TestTaskIsRefusedOnArrivalIfTheQueuedWorkTakesHalfOfItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const cost, slotCount = 50 * time.Millisecond, 2
 		node := New(t.Context(), slotCount)
 		var answeredCount atomic.Int64
@@ -235,7 +237,7 @@ func TestQueueOfTasksWithoutAMeasuredCostIsBounded(t *testing.T) {
 }
 
 func TestSuspendedTimeIsThatOfTheOtherTasks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node, task := New(t.Context(), 1), &Task{}
 		for _, otherCost := range []time.Duration{3 * timeSlice, 0} {
 			submitTask(node, task, 10*timeSlice, func(bool) {})
@@ -249,7 +251,7 @@ func TestSuspendedTimeIsThatOfTheOtherTasks(t *testing.T) {
 }
 
 func TestBacklogAgeStartsWhenTheQueueWasLastEmpty(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node, queueTimes := New(t.Context(), 1), make(chan [2]time.Duration, 4)
 		// Each task takes 10 ms without a Yield, like a descheduled one, and so is charged for 4 ms.
 		// The third arrives while the second waits, and the fourth while none does.
@@ -280,7 +282,7 @@ func TestWaitForPipeCanBeRepeated(t *testing.T) {
 }
 
 func TestBlockedTasksGiveUpTheirSlotAndAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		node, device := New(t.Context(), 1), make(chan struct{})
 		var blockedCount, finishedCount, runningCount atomic.Int64
 		compute := func() {

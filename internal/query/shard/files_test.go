@@ -4,12 +4,12 @@ import (
 	"context"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -27,7 +27,7 @@ func (o blockedOpener) Open(ctx context.Context, _ *seguepb.FileReference, _ obj
 
 func TestMoreSmallFilesThanLargeOnesOpenConcurrently(t *testing.T) {
 	for sizeBytes, expectedCount := range map[uint64]int{1000: 2 * smallFilesPerSlot, 64 << 20: 2} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			var references []*seguepb.FileReference
 			for index := range 100 {
 				references = append(references, &seguepb.FileReference{Key: strconv.Itoa(index), SizeBytes: sizeBytes})

@@ -3,12 +3,12 @@ package shard_test
 import (
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
@@ -91,7 +91,7 @@ func TestFingerprintDependsOnlyOnTheMatchingKeysAndVectors(t *testing.T) {
 }
 
 func TestIterationReleasesItsViewWhenIdleOrClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c, replica := newFlushedCluster(t)
 		view := replica.PeekView()
 		c.readIterationPage(1, "", replica)

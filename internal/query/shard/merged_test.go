@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/nodeindex"
@@ -229,7 +230,7 @@ func TestMergedIndexAddsAColumnThatASearchFiltersOnAndKeepsItsCodes(t *testing.T
 }
 
 func TestReplicaMergesInTheBackgroundAfterALoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newSegmentedCluster(t)
 		replica := c.loadLatest(wholeRange)
 		c.writeChunk(testWrite{record.Insert, makeKeyRange(6*segmentKeyCount, 7*segmentKeyCount)})
@@ -240,7 +241,7 @@ func TestReplicaMergesInTheBackgroundAfterALoad(t *testing.T) {
 }
 
 func TestScalarIndexesFollowTheReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c, replica := newFlushedCluster(t)
 		countIndexedRows := func(partIndex int, fieldID uint32) int {
 			return replica.PeekView().Parts[partIndex].Table.CountIndexedRows(filter.GetFieldTarget(c.schema, fieldID))
@@ -326,7 +327,7 @@ func (slowYielder) Yield(ctx context.Context) error {
 }
 
 func TestIndexesOfANewFilterAreBuiltWithoutYielding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newSegmentedCluster(t)
 		ctx := context.WithValue(t.Context(), preempt.YielderKey{}, slowYielder{})
 		replica := c.addReplica(ctx, nodeindex.New(c.schema), wholeRange)
@@ -338,7 +339,7 @@ func TestIndexesOfANewFilterAreBuiltWithoutYielding(t *testing.T) {
 }
 
 func TestReplicaWithoutWritesGetsTheMergedIndexOfAFirstLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newSegmentedCluster(t)
 		replica := c.loadLatest(wholeRange)
 		c.writeChunk(testWrite{record.Delete, makeKeyRange(0, 20)}, testWrite{record.Upsert, makeKeyRange(500, 530)})

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +21,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
 	"github.com/segue-db/segue/internal/control/state"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -68,7 +68,7 @@ type testCluster struct {
 
 // runSimulation runs test in a synctest bubble, on a cluster that generation 1 has created.
 func runSimulation(t *testing.T, config Config, test func(*testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cluster := &testCluster{
 			T:      t,

@@ -3,13 +3,13 @@ package logowner
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
@@ -18,7 +18,7 @@ type constantKeys struct{ wal.KeyValueStore }
 func (constantKeys) GetValue(context.Context, string) ([]byte, error) { return []byte("owner"), nil }
 
 func TestOwnershipKeyIsReadOnlyUnderACurrentLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var directives node.Freshness
 		isLeaderSilent := false
 		confirmEtcd := func(context.Context) bool { return false }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +17,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -147,7 +147,7 @@ func TestComponentServesItsLogsAndReleasesThemAtShutdown(t *testing.T) {
 }
 
 func TestAssignmentIsFreshOnlyWhileAStreamThatDeliveredADirectiveIsOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		env := &node.Env{
 			Registration: &seguepb.NodeRegistration{Id: "stream-1", Address: "stream-1"},

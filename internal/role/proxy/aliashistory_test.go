@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -64,7 +64,7 @@ func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
 	f := newNameFixture(t)
 	current := &milvusapi.Collection{Name: "first", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 1}}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 2}}))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		history := newAliasHistory(f.source.router)
 		time.Sleep(2 * wal.ResendWindow)
 		require.Len(t, listTargets(t, history, current), 1)

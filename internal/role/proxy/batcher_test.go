@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b, node := newBatcher(time.Millisecond), newQueryNode("")
 		isHeldAfterAdd := func() bool {
 			b.addRead([]*queryNode{node}, time.Second, readClock())
@@ -43,7 +45,7 @@ func TestReadIsHeldOnlyUnderConcurrencyAndAtMostForTheDelay(t *testing.T) {
 }
 
 func TestSlowReadsLengthenTheIntervalOnlyOfBatchesWithoutAFastOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b, nodes, now := newBatcher(4*time.Millisecond), []*queryNode{newQueryNode("")}, readClock()
 		defer b.timer.Stop()
 		nodes[0].latency.Store(int64(20 * time.Millisecond))
@@ -59,7 +61,7 @@ func TestSlowReadsLengthenTheIntervalOnlyOfBatchesWithoutAFastOne(t *testing.T) 
 }
 
 func TestSlowReadsLengthenNoSlotWhileFastOnesAreRecent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b, nodes := newBatcher(4*time.Millisecond), []*queryNode{newQueryNode("")}
 		b.intervalReduction.windowStart = readClock()
 		runSlot := func(tailLatency time.Duration) (interval time.Duration) {

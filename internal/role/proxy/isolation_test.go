@@ -3,14 +3,15 @@ package proxy
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestConnectionsAreClosedOnceInEachLastingIsolation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const drainDelay = 2 * time.Second
 		var isIsolated atomic.Bool
 		var closeCount atomic.Int64

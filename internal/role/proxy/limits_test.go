@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -23,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/rawsocket"
 	"github.com/segue-db/segue/internal/transport/readcodec"
@@ -92,7 +92,7 @@ func (p *memoryPort) openCall(t *testing.T, method string) grpc.ClientStream {
 }
 
 func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		connection, err := startMemoryPort(t, Config{}).listener.Dial()
 		require.NoError(t, err)
 		defer connection.Close()
@@ -134,7 +134,7 @@ func TestIncompleteGRPCRequestIsRefusedAfter60Seconds(t *testing.T) {
 func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
 	// net/http reads the body of a refused request too, before it sends the response.
 	for path, expectedStatus := range map[string]string{"entities/insert": "503", "entities/unknown": "404"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			connection, err := startMemoryPort(t, Config{}).listener.Dial()
 			require.NoError(t, err)
 			defer connection.Close()
@@ -155,7 +155,7 @@ func TestIncompleteRESTBodyEndsItsConnectionAfter60Seconds(t *testing.T) {
 }
 
 func TestClientReconnectsAfterAMinuteAndItsRunningCallFinishes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		port := startMemoryPort(t, Config{})
 		requireDialCount := func(expected int64) {
 			_, err := milvuspb.NewMilvusServiceClient(port.client).

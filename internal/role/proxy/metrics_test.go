@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestRefusalsAtTheRequestMemoryLimitAreCounted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		port := startMemoryPort(t, Config{MaxRequestMemoryBytes: 1 << 20})
 		getRefusalCount := func() float64 {
 			families, err := port.registry.Gather()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/codec"
@@ -57,7 +57,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 
 // runWithConfiguredFixture calls configure before the component runs.
 func runWithConfiguredFixture(t *testing.T, configure func(*component), test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		f := &fixture{t: t, store: store, nodeStore: store.NewClient(), logEnd: 1}
 		var err error

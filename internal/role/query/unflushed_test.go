@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestEnoughCollectionsAreFlushedConcurrently(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var flushCounts [100]atomic.Int32
 		limiter := &unflushedLimiter{flushCollection: func(collectionID uint64) {
 			flushCounts[collectionID].Add(1)

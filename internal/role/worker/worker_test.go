@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/columnartest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -119,7 +120,7 @@ func TestADamagedOrMissingInputFailsTheTask(t *testing.T) {
 }
 
 func TestAFailedOrAmbiguousUploadIsNeverASuccess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newFlushedFixture(t, 4, 500)
 		f.template.WriteGeneration, f.template.TargetSegmentBytes = 2, 8<<10
 		task := f.newRewriteTask()
@@ -156,7 +157,7 @@ func TestAFailedOrAmbiguousUploadIsNeverASuccess(t *testing.T) {
 }
 
 func TestAnUploadWhoseResponseIsLostIsConfirmedByReadingItBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newFixture(t, 1, columnartest.NewSmallSchema(4))
 		f.template.TargetSegmentBytes = 4 << 10
 		var attemptedKeys sync.Map
@@ -174,7 +175,7 @@ func TestAnUploadWhoseResponseIsLostIsConfirmedByReadingItBack(t *testing.T) {
 }
 
 func TestAFlushDoesNotWaitForBackgroundWorkAndADrainCancelsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newFlushedFixture(t, 4, 200)
 		f.commitCodebook(embeddingFieldID, 5000)
 		f.setPacer(func(ctx context.Context, _ int) error {

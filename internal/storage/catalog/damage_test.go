@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -98,7 +99,7 @@ func TestEarlierLeaderCannotRaiseAClaimedTrimPoint(t *testing.T) {
 }
 
 func TestCreationStartsAtOrAboveTheTrimPointAndHoldsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		_, err := New(store).RaiseTrimPoint(t.Context(), 0, 5)
 		require.NoError(t, err)
@@ -201,7 +202,7 @@ func TestBucketWithADirectoryOrACollectionIsNotNew(t *testing.T) {
 }
 
 func TestAutomaticIDsAreNotReusedAfterDamageToTheCounter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store, end := objstore.NewMemory(), int64(0)
 		allocateIDs := func() {
 			time.Sleep(time.Second)
@@ -222,7 +223,7 @@ func TestAutomaticIDsAreNotReusedAfterDamageToTheCounter(t *testing.T) {
 }
 
 func TestShadowCostsOnePutForEachSwapAndIsWrittenAgainIfItIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store, key := objstore.NewMemory(), FormatManifestKey(7, 0)
 		leaderStore := store.NewClient()
 		mirror := newMirror(t, leaderStore)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -97,7 +97,7 @@ func TestCollectionWithAllocatedIDAndNoRecordIsPurgedOnlyAfterItsCopy(t *testing
 }
 
 func TestOnlyTheCopyOfAnAllocatedIDExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := createUnlistedCollection(t, FormatCollectionKey(1), false)
 		mirror := loadMirror(t, store, 2)
 		require.NoError(t, mirror.ReconcileDirectory(t.Context()))

@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -28,7 +28,7 @@ func (s *bufferCountingStore) GetRange(ctx context.Context, key string, offset i
 }
 
 func TestBuffersOfSmallFilesStayWithinTheDownloadLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const fileCount = 16
 		store, data := &bufferCountingStore{
 			slowStore: slowStore{objstore.NewMemory()},

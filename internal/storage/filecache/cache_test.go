@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -53,7 +54,7 @@ func TestRestartDownloadsNothing(t *testing.T) {
 }
 
 func TestFetchedFileStaysMappedForItsRetention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cache, reference, data := newCache(t)
 		require.NoError(t, cache.Fetch(t.Context(), reference, nil, time.Minute))
 		require.EqualValues(t, len(data), cache.openBytes.Load())
@@ -90,7 +91,7 @@ func TestDownloadLimitCountsBytesOfAllFiles(t *testing.T) {
 		{2, 2 * partBytes, 4 * time.Second},
 		{1, partBytes / 4, time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			store, data := objstore.NewMemory(), make([]byte, test.fileBytes)
 			cache, err := New(t.TempDir(), slowStore{store}, slog.New(slog.DiscardHandler))
 			require.NoError(t, err)
@@ -153,7 +154,7 @@ func TestOpenFileOutlivesRemoval(t *testing.T) {
 }
 
 func TestDownloadBuffersAreReusedAndThenUnmapped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cache, reference, data := newCache(t)
 		countFreeBuffers := func() int {
 			cache.buffers.mutex.Lock()
@@ -186,7 +187,7 @@ func (s failingStore) GetRange(ctx context.Context, key string, offset int64, bu
 }
 
 func TestFailingObjectDoesNotBlockOtherDownloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cache, reference, data := newCache(t)
 		cache.store = failingStore{cache.store, "failing"}
 		cache.LimitDownloads(1)

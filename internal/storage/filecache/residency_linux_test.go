@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 // residentFile has four full chunks and a partial one.
@@ -115,7 +115,7 @@ func TestEvictedPagesAndDerivedBytesBecomeResident(t *testing.T) {
 }
 
 func TestUsedRangesAreResidentByRankWithinTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := openResidentFile(t)
 		results, reranked := f.useRange(
 			ResultPriority,

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format"
 )
 
@@ -76,7 +76,7 @@ func TestBackgroundVerificationFindsDamageAtItsRate(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				f := openInGroup(t)
 				writer := f.openWithoutLease(t)
 				go f.cache.verifyContinuously(t.Context())

@@ -4,10 +4,11 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func requireEmpty(t *testing.T, store *Memory) {
@@ -41,7 +42,7 @@ func (s lenientStore) Put(ctx context.Context, key string, data []byte, options 
 }
 
 func TestStoreWhoseConditionIsIgnoredOrNotAtomicIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := NewMemory()
 		require.NoError(t, CheckConsistency(t.Context(), store))
 		for isIfMatch, condition := range map[bool]string{false: "If-None-Match", true: "If-Match"} {
@@ -94,7 +95,7 @@ func TestLostRequestOrResponseNeverMakesAStoreUnsafe(t *testing.T) {
 	const maxRequestCount = 2*racingWriteCount + 7
 	for failingIndex := range maxRequestCount {
 		for _, isApplied := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				store, requestCount := NewMemory(), 0
 				var mutex sync.Mutex
 				store.SetInterceptor(func(_ context.Context, _ Request, apply func() error) error {
@@ -122,7 +123,7 @@ func TestLostRequestOrResponseNeverMakesAStoreUnsafe(t *testing.T) {
 func TestCheckThatIsCancelledAtAnyTimeLeavesNoObject(t *testing.T) {
 	const latency = 10 * time.Millisecond
 	for timeout := time.Duration(0); timeout < 8*latency; timeout += latency / 2 {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			store := NewMemory()
 			store.SetInterceptor(func(ctx context.Context, _ Request, apply func() error) error {
 				// The store applies a request also after its sender has abandoned it.

@@ -10,10 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func TestRefusalIsReturnedAfterItsRetryAfter(t *testing.T) {
@@ -21,7 +22,7 @@ func TestRefusalIsReturnedAfterItsRetryAfter(t *testing.T) {
 	for value, expected := range map[string]time.Duration{
 		"2": 2 * time.Second, "3600": maxRetryAfter, "Sat, 01 Jan 2000 00:00:03 GMT": 3 * time.Second, "soon": 0, "-1": 0,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			store := newPipedS3(t, func(connection net.Conn) {
 				_, _ = http.ReadRequest(bufio.NewReader(connection))
 				fmt.Fprintf(

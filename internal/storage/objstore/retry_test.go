@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 var errInjected = errors.New("injected failure")
@@ -68,7 +68,7 @@ func TestReadsAbandonAStalledAttemptAndOutlastASlowStore(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				store := NewMemory()
 				require.NoError(t, Create(t.Context(), store, "key", []byte("value"), nil))
 				latency, nextLatency := time.Hour, time.Duration(0)

@@ -9,11 +9,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 func startMockS3(t *testing.T, handler http.HandlerFunc) *S3 {
@@ -98,7 +99,7 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 }
 
 func TestSlowPacerDoesNotReachTheIdleTimeoutOfS3(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		data := make([]byte, 2*pacingBytes+100_000)
 		for index := range data {
 			data[index] = byte(index % 251)
@@ -130,7 +131,7 @@ func TestSlowPacerDoesNotReachTheIdleTimeoutOfS3(t *testing.T) {
 }
 
 func TestPacedPutEndsIfTheConnectionStalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := newPipedS3(t, func(net.Conn) { <-t.Context().Done() })
 		_, err := store.Put(
 			t.Context(),

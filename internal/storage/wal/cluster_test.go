@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +20,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -42,13 +41,6 @@ var (
 	testSelector = Selector{Log: testLog, CollectionID: testCollection, Range: fullRange}
 )
 
-// In Go 1.26, the timers of a synctest bubble share one race detector context, and the process crashes
-// if two threads fire expired timers at once. One thread avoids that; races are still detected.
-func TestMain(m *testing.M) {
-	runtime.GOMAXPROCS(1)
-	m.Run()
-}
-
 // testCluster runs real servers and clients over in-memory gRPC, in a synctest bubble.
 type testCluster struct {
 	*testing.T
@@ -67,7 +59,7 @@ type testCluster struct {
 }
 
 func runCluster(t *testing.T, test func(c *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := &testCluster{
 			T:         t,
 			ctx:       t.Context(),

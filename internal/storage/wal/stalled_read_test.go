@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -26,7 +26,7 @@ func TestReadsOfAStalledChunkBlockNoOtherRangeRead(t *testing.T) {
 }
 
 func checkReadBesideStalledReads(t *testing.T, stalledCount int) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const chunkCount = readConcurrency
 		store, hashRange := objstore.NewMemory(), &seguepb.HashRange{End: schema.HashSpace}
 		for sequence := uint64(1); sequence <= chunkCount; sequence++ {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -17,7 +18,7 @@ import (
 )
 
 func TestRangeReadsOfManyShardsShareALimitOfBucketRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const shardCount, chunkCount = 1000, 3
 		store, hashRange := objstore.NewMemory(), &seguepb.HashRange{End: schema.HashSpace}
 		for sequence := uint64(1); sequence <= chunkCount; sequence++ {

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -109,7 +109,7 @@ func TestBoundedWritersAreNotRefused(t *testing.T) {
 		"large loop":              {1000, 64, 8, 3 << 20, 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				log := &simulatedLog{bytesPerSecond: test.mibPerSecond << 20, latency: test.latency}
 				proxy := newWriteAdmission(testMaxWriteBytes)
 				var refusedCount atomic.Int64
@@ -182,7 +182,7 @@ func TestWriteOverloadUsesTheLogAndStallsNoSmallWrite(t *testing.T) {
 		{30, 128, 2 << 20, 1}, {30, 16, 16 << 20, 1}, {400, 128, 2 << 20, 1}, {30, 2000, 128 << 10, 2},
 	} {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				require.Less(
 					t,
 					slices.Max(overload.measureSmallWrites(t, 30*time.Second, false)),
@@ -194,7 +194,7 @@ func TestWriteOverloadUsesTheLogAndStallsNoSmallWrite(t *testing.T) {
 }
 
 func TestWritesAreRefusedBehindAStalledLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		proxy := newWriteAdmission(testMaxWriteBytes)
 		succeed := func() error { return nil }
 		// Fast writes before the stall do not raise the limit.
@@ -228,7 +228,7 @@ func TestWritesAreRefusedBehindAStalledLog(t *testing.T) {
 
 // A write takes its token after its admission. A later write of a caller without a PING could overtake one that waits.
 func TestAdmittedWriteDoesNotWaitInTheProxy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		log := &simulatedLog{bytesPerSecond: 9 << 20}
 		proxy, startTime := newWriteAdmission(testMaxWriteBytes), time.Now()
 		var clients sync.WaitGroup
@@ -256,7 +256,7 @@ func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 	t.Parallel()
 	for _, overload := range append([]writeOverload{{400, 128, 2 << 20, 1}}, slowLogOverloads...) {
 		t.Run(fmt.Sprintf("%+v", overload), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				durations := overload.measureSmallWrites(t, 30*time.Second, true)
 				if slices.Contains(slowLogOverloads, overload) {
 					// The second write follows the burst. TestWriteOverloadUsesTheLogAndStallsNoSmallWrite subtracts nothing.
@@ -271,7 +271,7 @@ func TestWriteOverloadUsesTheLogAndRefusesNoSmallWrite(t *testing.T) {
 func TestKnownBugSmallWriteWaitsForAnAdmittedBurst(t *testing.T) {
 	t.Parallel()
 	var violation error
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		longest := slices.Max(writeOverload{8, 12, 13 << 20, 1}.measureSmallWrites(t, 2*time.Minute, false))
 		if longest >= maxSmallWriteDuration {
 			violation = fmt.Errorf("a small write took %s, expected less than %s", longest, maxSmallWriteDuration)

@@ -6,10 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
 // sharedLoad is equal loaders that each use their own proxy, and retry a refusal as pymilvus does.
@@ -64,7 +65,7 @@ func TestEqualLoadersOnDifferentProxiesGetSimilarShares(t *testing.T) {
 	t.Parallel()
 	var shareRatios []float64
 	for _, load := range []sharedLoad{{60, 24}, {100, 24}, {100, 48}, {130, 24}, {160, 24}, {160, 48}, {200, 48}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			writeCounts, meanDuration := load.measureLoaders(t)
 			shareRatios = append(shareRatios, float64(slices.Max(writeCounts))/float64(slices.Min(writeCounts)))
 			require.Less(t, meanDuration, maxTargetDuration)

@@ -3,11 +3,11 @@ package writepath
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/model/column"
@@ -44,7 +44,7 @@ func TestWriteOfAnEarlierSchemaEpochIsLoggedWhollyOrRefused(t *testing.T) {
 			milvusapi.ErrOutcomeUnknown, 1,
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			logs := &epochLogs{epochs: test.epochs}
 			test.request.Collection, test.request.Mutation = writetest.MakeCollection(2), makeMutation()
 			_, err := newTestWriter(logs, 2).Write(t.Context(), &test.request)

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
@@ -34,7 +34,7 @@ func (l *ownerlessLogs) CheckAppend(_ context.Context, log uint32) error {
 func TestWritesWaitThroughATakeoverUpToTheMemoryLimit(t *testing.T) {
 	const writeCount = 4000
 	for maxBytes, expectsRefusals := range map[int]bool{256 << 20: false, 32 << 20: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			w := newTestWriter(&ownerlessLogs{activeTime: time.Now().Add(3 * time.Second)}, 2)
 			w.admission = newWriteAdmission(maxBytes)
 			var refusalCount atomic.Int64

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -157,7 +157,7 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 		"one always conflicts":   {&memoryLogs{appendErrors: [2][]error{{wal.ErrConflict}, nil}}, milvusapi.ErrOutcomeUnknown, 1},
 		"unknown is not resent":  {&memoryLogs{appendErrors: [2][]error{{wal.ErrOutcomeUnknown, nil}, nil}}, milvusapi.ErrOutcomeUnknown, 1},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			err := writeMutation(t, newTestWriter(test.logs, 1), writetest.MakeCollection(2))
 			assert.ErrorIs(t, err, test.expectedError, name)
 			if errors.Is(err, milvusapi.ErrOutcomeUnknown) {
@@ -178,7 +178,7 @@ func TestWriteToADamagedCollectionIsRefusedBeforeItIsLogged(t *testing.T) {
 }
 
 func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		logs, overloaded := &memoryLogs{}, writetest.MakeCollection(1)
 		overloaded.Overloaded = true
 		w := newTestWriter(logs, 1)
