@@ -197,7 +197,7 @@ A proxy has one queue for each collection's light reads, strong reads and scans.
 | *Steep* growth: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms, while the queue takes under 0.2 s | The queue is cut to half of the limit until the ratio is below 1.3. The rest is excess, and the other answers stay fast. |
 
 Excess reads are *suspended*. They return to the queue, in the order of arrival, when it has clearly shrunk. They are refused, with all further excess, if the overload is *sustained*: the queue has grown for 9 s,
-the ratio has been clearly over 2 for 0.25 s (a *surge*), the collection has half of `--max-concurrent-reads`, or the connection has 3,072 calls. A read whose timeout ends before those 9 s waits in order instead.
+new reads arrive at clearly over twice the rate of the answers and twice the usual rate (a *surge*), the collection has half of `--max-concurrent-reads`, or the connection has 3,072 calls. A read whose timeout ends before those 9 s waits in order instead.
 
 A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
 An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.

@@ -143,7 +143,7 @@ func (q *readQueue) updateOverloadLocked(now time.Duration) {
 		*o, q.maxReadCount = overload{startTime: now}, 0
 		if q.suspended.Len() > 0 {
 			// The resumed reads change this proxy's share of the nodes.
-			q.rates = rateMeter{startTime: now}
+			q.rates = rateMeter{startTime: now, usualRate: q.rates.usualRate}
 		}
 		for q.suspended.Len() > 0 {
 			heap.Push(&q.waiting, heap.Pop(&q.suspended))

@@ -53,6 +53,20 @@ func TestBacklogOfTheStartOfASurgeIsRefused(t *testing.T) {
 	assert.Equal(t, onset.refusalCount, onset.failureCount, "each read is answered or refused")
 }
 
+// The refusal of thousands of suspended reads at once delays the other calls of their clients.
+func TestSurgeAboveTheUsualRateIsRefusedAsSoonAsItIsMeasured(t *testing.T) {
+	s := newSimulation(t, 2, 2, 10_000)
+	s.runFor(5*time.Second, 0.95)
+	assert.True(t, s.runFor(150*time.Millisecond, 3).hasSurge)
+}
+
+func TestLossOfMostOfTheCapacityForSecondsIsNoSurge(t *testing.T) {
+	s := newSimulation(t, 2, 6, 10_000)
+	s.runFor(3*time.Second, 0.8)
+	s.getSpeed = func(int) float64 { return 0.2 }
+	assert.False(t, s.runFor(2*time.Second, 0.8).hasSurge)
+}
+
 func TestSlightOverloadHasABoundedDelay(t *testing.T) {
 	for _, loadFactor := range []float64{1.02, 1.06, 1.12, 1.24, 1.4, 1.6} {
 		s := newSimulation(t, 2, 2, 5000)

@@ -9,12 +9,12 @@ import (
 
 const (
 	// A queue grows steeply if new reads arrive at over steepStartRatio times the rate at which reads finish, by a margin of
-	// deviationCount standard deviations of their number. Over surgeStartRatio, that is a surge. Both last while the ratio
-	// exceeds steepEndRatio.
+	// deviationCount standard deviations of their number. That is a surge if they also exceed surgeStartRatio times both that
+	// rate and the usual one. Both last while the ratio exceeds steepEndRatio.
 	steepStartRatio, surgeStartRatio, steepEndRatio = 1.4, 2, 1.3
 	deviationCount                                  = 4
-	// A busy host or an index build can halve the capacity for less than minSurgeDuration.
-	minSurgeDuration = 250 * time.Millisecond
+	// usualRatePeriod is the time constant of the average in rateMeter.usualRate.
+	usualRatePeriod = time.Second
 	// Growth that is no surge counts as steep only if it is detected while the queue takes under maxSteepStartWait.
 	maxSteepStartWait = 200 * time.Millisecond
 	// Either begins only while reads wait for less than maxNodeWait on the nodes. Otherwise this proxy or another has a
@@ -46,8 +46,9 @@ type rateMeter struct {
 	// startCapacity is the completion rate per second at the start of the steep growth. Later, a proxy with a long queue may
 	// take this one's share of the nodes, which must not prolong it.
 	startCapacity float64
-	// surgeStartTime is when the ratio first exceeded surgeStartRatio in this steep growth, or 0.
-	surgeStartTime time.Duration
+	// usualRate is the average completion rate per second before the recent windows, outside steep growth. A busy host or an
+	// index build lowers the completions but does not raise the arrivals over usualRate, so it causes no surge.
+	usualRate float64
 
 	startTime time.Duration
 	current   rateWindow
@@ -66,6 +67,10 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime
 		w.arrivalCount+w.completionCount < waitingCount/2 {
 		return
 	}
+	if oldest := m.recent[windowCount-1]; !m.isSteep {
+		period := max(oldest.duration, usualRatePeriod).Seconds()
+		m.usualRate += (float64(oldest.completionCount) - m.usualRate*oldest.duration.Seconds()) / period
+	}
 	copy(m.recent[1:], m.recent[:])
 	m.recent[0], m.current, m.startTime = m.current, rateWindow{}, now
 	var minCapacity float64
@@ -76,15 +81,9 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime
 		m.isSteep = m.exceedsRatio(steepStartRatio, 0) &&
 			float64(waitingCount) < m.startCapacity*maxSteepStartWait.Seconds()
 	}
-	if m.surgeStartTime == 0 && m.exceedsRatio(surgeStartRatio, minCapacity) {
-		m.isSteep, m.surgeStartTime = true, now
-	}
-	if m.surgeStartTime != 0 && now-m.surgeStartTime >= minSurgeDuration && m.continuesGrowth(m.recent[0]) {
-		m.isSurge = true
-	}
-	if !slices.ContainsFunc(m.recent[:], m.continuesGrowth) {
-		m.isSteep, m.isSurge, m.surgeStartTime = false, false, 0
-	}
+	m.isSurge = m.isSurge || m.exceedsRatio(surgeStartRatio, max(minCapacity, m.usualRate))
+	continues := slices.ContainsFunc(m.recent[:], m.continuesGrowth)
+	m.isSteep, m.isSurge = (m.isSteep || m.isSurge) && continues, m.isSurge && continues
 }
 
 // exceedsRatio reports whether the arrivals exceed ratio times the completions in each recent window, and clearly in all.

@@ -43,10 +43,13 @@ func (r *read) hashRequest() uint64 {
 }
 
 func (r *read) notifyWaitEnd() {
-	if r.loop != nil {
-		r.loop.runnable.AddJob(r)
-	} else {
+	switch {
+	case r.loop == nil:
 		syncutil.Notify(r.wake)
+	case r.ticket.state == ticketRunning:
+		r.loop.runnable.AddJob(r)
+	default:
+		r.loop.refused.AddJob(r)
 	}
 }
 
