@@ -44,6 +44,8 @@ type Sample struct {
 	RunningTaskCount     uint32            `json:"running_task_count"`
 	// MeanEffort is the highest among the collections.
 	MeanEffort float64 `json:"mean_effort"`
+	// memoryBytesByNode is what each node reports as its own memory.
+	memoryBytesByNode map[string]uint64
 
 	// The following are present only for a local cluster. Roles include the services and "bench".
 	CoresByRole         map[string]float64 `json:"cores_by_role"`
@@ -122,7 +124,9 @@ func (r *run) getStatus(ctx context.Context) *seguepb.ClusterStatus {
 func (s *Sample) setStatus(status *seguepb.ClusterStatus) {
 	storage := status.GetStorage()
 	s.Gate, s.BytesByFormat, s.NodesByGeneration = status.GetGate(), storage.GetBytesByVersion(), map[uint32]int{}
+	s.memoryBytesByNode = map[string]uint64{}
 	for _, node := range status.GetNodes() {
+		s.memoryBytesByNode[node.GetRegistration().GetId()] = node.GetMemoryUsedBytes()
 		if node.GetReady() {
 			s.NodesByGeneration[node.GetRegistration().GetGeneration()]++
 		}

@@ -97,6 +97,9 @@ func (r *Result) listFigures() (rows [][2]string) {
 		)
 		add("", "CPU µs per search by process: %s", strings.Trim(fmt.Sprint(stage.CPUMicrosecondsByRole), "map[]"))
 	}
+	for _, figure := range r.Forecast {
+		add("forecast", "%s: %.0f, actual %.0f", figure.Name, figure.Forecast, figure.Actual)
+	}
 	for _, target := range r.Targets {
 		add(
 			map[bool]string{true: "target met", false: "target MISSED"}[target.Met],

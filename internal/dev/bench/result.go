@@ -72,6 +72,8 @@ type Result struct {
 	Converted         bool    `json:"converted"`
 	OldFileCount      int     `json:"old_file_count"`
 
+	Forecast []ForecastResult `json:"forecast,omitempty"`
+
 	OverloadResult
 	MemoryResult
 	Surge    *SurgeResult  `json:"surge,omitempty"`
@@ -221,7 +223,7 @@ func (r *run) summarizeResult(ctx context.Context, runErr error) {
 	for i := range result.Timeline {
 		t.fillSample(&result.Timeline[i])
 	}
-	result.Scenario = r.scenario
+	result.Scenario, result.Forecast = r.scenario, compareForecast(r.rehearsal, result)
 	result.Host = fmt.Sprintf(
 		"%d cores, %s/%s, %s",
 		runtime.NumCPU(),
