@@ -53,6 +53,16 @@ func listUnsupportedDirectories(t *testing.T) []string {
 
 func getReleaseCommit(directory string) string { return filepath.Base(filepath.Dir(directory)) }
 
+// getServerPath returns the server in directory for generation. One binary serves generations 2 and 3.
+func getServerPath(directory string, generation uint32) string {
+	return filepath.Join(directory, serverNames[min(generation, localcluster.NewGeneration)])
+}
+
+// hasGeneration3 reports whether the release in directory has generation 3.
+func hasGeneration3(directory string) bool {
+	return !slices.Contains([]string{"d58eb88", "cb30d00", "5ea03d1"}, getReleaseCommit(directory))
+}
+
 func listServers(directory string) map[uint32]string {
 	paths := map[uint32]string{}
 	for generation, name := range serverNames {
@@ -73,7 +83,7 @@ func startPreviousRelease(t *testing.T, generation uint32) *releaseTest {
 	r := &releaseTest{previousDirectory: directory, everyTypeRows: bulktest.FormatRows(0, 5000, 1, true)}
 	r.testCluster = startCluster(t, localcluster.Config{
 		Generation: generation,
-		Binaries:   map[uint32]string{generation: filepath.Join(directory, serverNames[generation])},
+		Binaries:   map[uint32]string{generation: getServerPath(directory, generation)},
 		ServerFlags: map[string][]string{
 			localcluster.RoleCoordinator: {"--min-training-rows=1000", "--gc-grace-period=-1s", "--flush-interval=2s"},
 		},
@@ -154,7 +164,7 @@ func (r *releaseTest) checkStage(stage string) {
 // The caches are wiped, so that each release reads from the bucket what the other has written.
 func (r *releaseTest) restartNodes(number int, generation uint32, directory string) error {
 	err := r.UpdateConfig(func(config *localcluster.Config) {
-		config.Binaries[generation] = filepath.Join(directory, serverNames[generation])
+		config.Binaries[generation] = getServerPath(directory, generation)
 	})
 	state, stateError := r.ReadState()
 	if err := errors.Join(err, stateError); err != nil {
@@ -185,7 +195,7 @@ func (r *releaseTest) restartRolling(stage string, generation uint32, directory 
 
 func (r *releaseTest) requireServer(directory string, generation uint32) {
 	for _, node := range r.readState().Nodes {
-		require.Equal(r.t, filepath.Join(directory, serverNames[generation]), node.Command[0], node.ID)
+		require.Equal(r.t, getServerPath(directory, generation), node.Command[0], node.ID)
 	}
 }
 
@@ -226,9 +236,16 @@ func TestUpgradeFromAPreviousReleaseAndRollbackToIt(t *testing.T) {
 
 func TestRollingRestartFromAPreviousReleaseAndBack(t *testing.T) {
 	t.Parallel()
-	for generation := range serverNames {
+	generations := []uint32{localcluster.OldGeneration, localcluster.NewGeneration}
+	if hasGeneration3(getPreviousDirectory(t)) {
+		generations = append(generations, localcluster.LatestGeneration)
+	}
+	for _, generation := range generations {
 		t.Run(fmt.Sprint("generation ", generation), func(t *testing.T) {
 			r := startPreviousRelease(t, generation)
+			if generation == localcluster.LatestGeneration {
+				require.Empty(t, r.useFeatures())
+			}
 			r.restartRolling("current servers", generation, binDirectory)
 			r.addIndexedCollection("trained_by_current")
 			r.restartRolling("previous servers", generation, r.previousDirectory)
