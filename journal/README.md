@@ -139,6 +139,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Figures of the first release](measurements/first-release-figures.md)
 - [What the small benchmarks did not predict](measurements/full-size-runs.md)
 - [The upgrade of 101 million rows](measurements/hundred-million-rows.md)
+- [The upgrade of 250 million rows](measurements/250-million-rows.md)
 - [The cost of an idle cluster](measurements/idle-cost.md)
 - [The upgrade on 60 query machines](measurements/sixty-machines.md)
 - [Synthetic vectors](measurements/synthetic-dataset.md)
