@@ -90,6 +90,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Compaction that keeps up with the writes](control/compaction-debt.md)
 - [The tombstones of a rewrite](control/rewrite-tombstones.md)
 - [The rewrites of a bulk load](control/load-rewrites.md)
+- [Merges that starved the conversion](control/conversion-share.md)
 - [Compaction policy](control/compaction-policy.md)
 - [When a client's compaction is complete](control/compaction-requests.md)
 - [The control plane at 1,000 nodes, and its failover](control/control-plane-scale.md)

@@ -24,10 +24,14 @@ const (
 	TriggerOutOfRange
 	TriggerRetry
 	TriggerConversion
+	// TriggerTinyRuns is last, because frequent flushes can need every slot for it, and no limit requires it.
+	TriggerTinyRuns
 )
 
 func (t Trigger) String() string {
-	return [...]string{"manual", "codebook", "run count", "tombstones", "dead rows", "out of range", "retry", "conversion"}[t]
+	return [...]string{
+		"manual", "codebook", "run count", "tombstones", "dead rows", "out of range", "retry", "conversion", "tiny runs",
+	}[t]
 }
 
 // The thresholds of the triggers. journal/control/compaction-policy.md and journal/control/compaction-debt.md have the measurements.
@@ -234,7 +238,7 @@ func (p *planner) planManualMerge() {
 	if len(p.Running) > 0 {
 		// New runs must not pile up behind a slow task. Their merges start no further one, so the wait ends.
 		if !p.Training && slices.ContainsFunc(p.Running, func(task *Task) bool {
-			return task.Trigger != TriggerRunCount && task.Trigger != TriggerDeadRows
+			return !slices.Contains([]Trigger{TriggerRunCount, TriggerTinyRuns, TriggerDeadRows}, task.Trigger)
 		}) {
 			p.planDeadRowMerge()
 			p.planRunMerge()
@@ -346,7 +350,7 @@ func (p *planner) planRunMerge() {
 			break
 		}
 	}
-	runLimit := maxRunCount
+	trigger, runLimit := TriggerTinyRuns, maxRunCount
 	if p.Loading {
 		runLimit = maxLoadingRunCount
 	}
@@ -360,11 +364,30 @@ func (p *planner) planRunMerge() {
 		if p.IsLarge && 2*flushedCount >= runLimit && !slices.ContainsFunc(p.listSegments(), p.needsConversion) {
 			tierCount = min(tierCount, flushedCount)
 		}
-		selectedCount = max(selectedCount, tierCount)
+		trigger, selectedCount = TriggerRunCount, max(selectedCount, tierCount)
 	}
 	if selectedCount > 1 {
-		p.addRewrite(TriggerRunCount, concatSegments(candidates[:selectedCount]), "")
+		p.addRewrite(
+			trigger,
+			p.appendOldRuns(concatSegments(candidates[:selectedCount]), candidates[selectedCount:]),
+			"",
+		)
 	}
+}
+
+// appendOldRuns adds up to one full segment of the smallest old runs to a merge that has an old segment. Such a merge
+// takes a slot of the conversion's share, so it must convert as much as a conversion task would.
+func (p *planner) appendOldRuns(segments []*seguepb.Segment, candidates []run) []*seguepb.Segment {
+	if !slices.ContainsFunc(segments, p.needsConversion) {
+		return segments
+	}
+	var addedBytes uint64
+	for _, run := range candidates {
+		if addedBytes+run.liveBytes <= p.targetBytes && slices.ContainsFunc(run.segments, p.needsConversion) {
+			segments, addedBytes = append(segments, run.segments...), addedBytes+run.liveBytes
+		}
+	}
+	return segments
 }
 
 // selectTier returns how many of the smallest candidates to merge. After minCount of them, it takes

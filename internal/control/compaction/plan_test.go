@@ -168,7 +168,13 @@ func TestPlanSelectsTasks(t *testing.T) {
 		"conversion merges small runs": {func(i *Input) { i.addRuns(20_000, 30_000); i.Generation = 2 }, []string{
 			"conversion [s0 s1] into a new run", "conversion [a] into r", "conversion [b] into r", "conversion [c] into r",
 		}},
-		"tiny runs merge at once": {func(i *Input) { i.addRuns(10, 20) }, []string{"run count [s0 s1] into a new run"}},
+		"tiny runs merge at once": {func(i *Input) { i.addRuns(10, 20) }, []string{"tiny runs [s0 s1] into a new run"}},
+		"a merge of an old run takes a full segment of other old runs": {
+			func(i *Input) { i.addRuns(10, 20, 20_000, 30_000, 40_000); i.Generation = 2 }, []string{
+				"conversion [s4] into r4", "conversion [a] into r", "conversion [b] into r", "conversion [c] into r",
+				"tiny runs [s0 s1 s2 s3] into a new run",
+			},
+		},
 		"conversion takes one segment and keeps its run": {
 			func(i *Input) { i.Generation = 2 }, []string{"conversion [a] into r", "conversion [b] into r", "conversion [c] into r"},
 		},

@@ -36,8 +36,10 @@ type Attempt struct {
 	Worker     *seguepb.NodeRegistration
 	Collection *state.Collection
 	// Shard is nil for a task of the whole collection.
-	Shard  *state.Shard
-	cancel context.CancelCauseFunc
+	Shard *state.Shard
+	// ReplacesOldFiles counts the attempt's slot in Pool.CountConversionSlots.
+	ReplacesOldFiles bool
+	cancel           context.CancelCauseFunc
 }
 
 // Cancel ends an attempt that has started, without counting as its failure.
@@ -65,8 +67,8 @@ func (r *Runner) StartAttemptLocked(
 		r.attempts[collection.ID] = map[string]*Attempt{}
 	}
 	r.attempts[collection.ID][task.AttemptId] = attempt
-	slot := slotKey{worker.GetId(), task.GetFlush() != nil}
-	r.Pool.usedSlots[slot]++
+	slot := taskSlot{slotKey{worker.GetId(), task.GetFlush() != nil}, attempt.ReplacesOldFiles}
+	r.Pool.acquireSlot(slot)
 	r.StartJob(func() error {
 		defer cancel(nil)
 		result, err := r.callWorker(ctx, slot, worker, task)
@@ -119,7 +121,7 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 	err := r.cluster.WaitUntil(ctx, func() (bool, error) {
 		worker = r.Pool.SelectWorker(WorkerRequest{Capability: capability, Inputs: task.GetInputs()})
 		if worker != nil {
-			r.Pool.usedSlots[slotKey{worker.GetId(), isFlush}]++
+			r.Pool.acquireSlot(taskSlot{slotKey: slotKey{worker.GetId(), isFlush}})
 			task.AttemptId, task.WriteGeneration = catalog.NewAttemptID(r.cluster.Mirror.Epoch()), r.Pool.Generation
 		}
 		return worker != nil, nil
@@ -127,7 +129,7 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.callWorker(ctx, slotKey{worker.GetId(), isFlush}, worker, task)
+	result, err := r.callWorker(ctx, taskSlot{slotKey: slotKey{worker.GetId(), isFlush}}, worker, task)
 	if err != nil && !IsTransient(err) {
 		r.cluster.Mutex.Lock()
 		defer r.cluster.Mutex.Unlock()
@@ -142,7 +144,7 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 // callWorker calls the worker, and releases its slot.
 func (r *Runner) callWorker(
 	ctx context.Context,
-	slot slotKey,
+	slot taskSlot,
 	worker *seguepb.NodeRegistration,
 	task *seguepb.Task,
 ) (result *seguepb.TaskResult, err error) {

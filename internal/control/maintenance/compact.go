@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// conversionSlotDivisor gives conversion a quarter of the slots even while other work waits.
+	// conversionSlotDivisor gives conversion a quarter of the slots, rounded up, even while other work waits.
 	conversionSlotDivisor = 4
 	// urgentPressure is the compaction.Debt.Pressure from which a shard precedes the others. Every overloaded
 	// shard exceeds it.
@@ -41,7 +41,7 @@ type candidate struct {
 }
 
 // getUrgency orders candidates before their triggers do, because a trigger of higher priority can occupy every slot
-// indefinitely. Conversions stay last, and have their own share.
+// indefinitely. Conversions have their own share instead.
 func (c candidate) getUrgency() int {
 	switch debt := c.shard.debt; {
 	case c.task.Trigger == compaction.TriggerConversion || debt.Pressure < urgentPressure:
@@ -111,14 +111,11 @@ func promoteConversions(candidates []candidate, count int) []candidate {
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
 	var candidates []candidate
-	running, reservedCount := runningSizes{}, max(slotCount/conversionSlotDivisor, 1)
+	running := runningSizes{}
 	for _, collection := range m.collections {
 		for _, shard := range collection.shards {
 			for _, task := range shard.running {
 				running.addTask(task)
-				if task.ReplacesOldFiles {
-					reservedCount--
-				}
 			}
 			isPlanCurrent := shard.options.training == (collection.training.running != nil) &&
 				shard.options.manual == shard.manual
@@ -132,7 +129,8 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
 			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
-	candidates = promoteConversions(candidates, reservedCount)
+	reservedCount := (slotCount + conversionSlotDivisor - 1) / conversionSlotDivisor
+	candidates = promoteConversions(candidates, reservedCount-m.runner.Pool.CountConversionSlots())
 	conversionUsage, compactionUsage := m.runner.Budget.GetUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
@@ -192,7 +190,10 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
 	}
 	startTime := time.Now()
-	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
+	attempt := &jobs.Attempt{
+		Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard,
+		ReplacesOldFiles: planned.ReplacesOldFiles,
+	}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		if err := m.runner.PrefetchResult(ctx, task, result); err != nil {
 			return err
