@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -54,9 +53,6 @@ func buildServers(t *testing.T, d defect) string {
 }
 
 func TestCheckerDetectsEachDefect(t *testing.T) {
-	// The servers are detached, so an interrupt must let each run stop its cluster.
-	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt)
-	t.Cleanup(stop)
 	devDirectory := t.TempDir()
 	buildBinaries(t, devDirectory, "./cmd/segue-dev")
 	for _, d := range defects {
@@ -79,7 +75,7 @@ func TestCheckerDetectsEachDefect(t *testing.T) {
 			expectedMessage := regexp.MustCompile(d.expectedMessage)
 			for config.Seed = 1; config.Seed <= maxSeedCount; config.Seed++ {
 				config.Directory = t.TempDir()
-				result, err := verify.Run(ctx, config)
+				result, err := verify.Run(t.Context(), config)
 				require.NoError(t, err)
 				t.Logf("seed %d: %v", config.Seed, result.ViolationCounts)
 				for _, violation := range result.Violations {

@@ -106,17 +106,12 @@ func (r *run) scanBackup(ctx context.Context, kept completedBackup) (err error) 
 	if _, err := location.PruneBackups(ctx, prune); err != nil {
 		return err
 	}
-	var releasePorts func()
-	if config.BasePort, releasePorts, err = localcluster.ReservePorts(config.GetMaxNodeCount()); err != nil {
-		return err
-	}
-	defer releasePorts()
-	cluster, err := localcluster.Create(filepath.Join(r.config.Directory, "restored"), config)
+	cluster, stopCluster, err := createCluster(filepath.Join(r.config.Directory, "restored"), config)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if err = errors.Join(err, cluster.Down()); err == nil {
+		if err = errors.Join(err, stopCluster()); err == nil {
 			err = os.RemoveAll(cluster.GetDataDirectory(""))
 		}
 	}()

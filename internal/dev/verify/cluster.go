@@ -79,21 +79,14 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 		flags,
 	)
 
-	releasePorts := func() {}
-	if config.BasePort == 0 {
-		if config.BasePort, releasePorts, err = localcluster.ReservePorts(config.GetMaxNodeCount()); err != nil {
-			return nil, nil, err
-		}
-	}
-	if r.cluster, err = localcluster.Create(r.config.Directory, config); err != nil {
-		releasePorts()
+	var stopCluster func() error
+	if r.cluster, stopCluster, err = createCluster(r.config.Directory, config); err != nil {
 		return nil, nil, err
 	}
 	stop = func() {
-		if err := r.cluster.Down(); err != nil {
+		if err := stopCluster(); err != nil {
 			r.addEvent("stop the cluster: %v", err)
 		}
-		releasePorts()
 		r.checkLogs()
 	}
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
