@@ -27,8 +27,9 @@ A change swaps the record, then raises the epoch in the directory, and then runs
 | A search iterator with the output `*` crosses it | Padding adds nothing to a fingerprint. The first version expired the iterator, which Node takes for its end |
 
 `segue-dev verify --features` compares two collections with a model while it changes their schemas under faults, with partial upserts through every proxy. It detects wrong
-padding and wrong merges. It did not detect a build without the first two rules in five seeds: after the barrier a proxy also learns of the change from the read index, which leaves
-a window of milliseconds. Unit tests of `wal`, `query`, `writepath` and `coordinator` force those interleavings.
+padding and wrong merges. It first missed a build without the first two rules in five seeds: all proxies receive a schema within milliseconds of each other, and a pause or a partition
+also stops a proxy's writes. The fault `leader-partition` cuts a proxy off from the coordinators only. That detected the build in one of three seeds, because half of the changes waited at that proxy.
+With the field added through every proxy, and a partial upsert through each right after the write, it was six of six. Unit tests of `wal`, `query`, `writepath` and `coordinator` force those interleavings.
 
 ## Expiry
 

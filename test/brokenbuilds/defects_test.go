@@ -228,6 +228,21 @@ var defects = []defect{
 		expectedMessage: "keyed resend",
 	},
 	{
+		name: "outdated-schema-is-accepted", path: "internal/storage/wal/admission.go",
+		original:    "case !t.server.directory.acceptsSchemaEpoch(request):",
+		replacement: "case false:",
+		nextChange: &defect{
+			path:        "internal/role/query/schema.go",
+			original:    "epoch > requestedEpoch && !request.GetStrong() {",
+			replacement: "epoch > requestedEpoch {",
+		},
+		expectedRules:   []history.Rule{history.RuleRowContent},
+		expectedMessage: "modeled_",
+		needsFeatures:   true,
+		faults:          []string{"leader-partition"},
+		faultRoles:      []string{"proxy"},
+	},
+	{
 		name: "partial-upsert-resets-added-fields", path: "internal/protocol/milvusapi/partial_upsert.go",
 		original:        "case isStored:",
 		replacement:     "case isStored && !schema.IsAdded(field):",

@@ -112,3 +112,38 @@ func TestPartitionStallsOneDirectionUntilHealed(t *testing.T) {
 		expectByte(t, stalled, "s")
 	}
 }
+
+func TestPartitionFromARoleStallsOnlyItsConnections(t *testing.T) {
+	control := listenOnLoopback(t)
+	go func() { _ = RunRelay(t.Context(), control) }()
+	var nodes []RelayedNode
+	for _, role := range []string{"proxy", "coordinator", "query"} {
+		nodes = append(nodes, RelayedNode{
+			Role: role, Address: startEchoServer(t, "n").Addr().String(),
+			AdvertisedAddress: getFreeAddress(t), DialProxyAddress: getFreeAddress(t),
+		})
+	}
+	setPartition := func(partition Partition) {
+		nodes[0].Partition = partition
+		require.NoError(t, SetRelayedNodes(t.Context(), control.Addr().String(), nodes))
+	}
+	connectNodes := func(source, target RelayedNode) net.Conn {
+		connection := dialAddress(t, source.DialProxyAddress)
+		fmt.Fprintf(connection, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", target.AdvertisedAddress)
+		_, err := bufio.NewReader(connection).ReadString('n')
+		require.NoError(t, err)
+		return connection
+	}
+	setPartition(Partition{})
+	unaffected := connectNodes(nodes[0], nodes[2])
+	for _, stalled := range []net.Conn{connectNodes(nodes[0], nodes[1]), connectNodes(nodes[1], nodes[0])} {
+		setPartition(Partition{PeerRole: "coordinator"})
+		fmt.Fprint(stalled, "s")
+		fmt.Fprint(unaffected, "u")
+		expectByte(t, unaffected, "u")
+		_, err := readByte(stalled, 100*time.Millisecond)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		setPartition(Partition{})
+		expectByte(t, stalled, "s")
+	}
+}

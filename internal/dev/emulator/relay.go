@@ -20,6 +20,8 @@ type Partition struct {
 	Inbound bool `json:"inbound,omitempty"`
 	// Outbound stalls the connections that the node opens to peers, etcd and the object store.
 	Outbound bool `json:"outbound,omitempty"`
+	// PeerRole, if set, stalls the connections of both kinds between the node and the nodes of that role.
+	PeerRole string `json:"peer_role,omitempty"`
 	// Delay is added to everything that the node sends, on connections of both kinds.
 	Delay time.Duration `json:"delay_ns,omitempty"`
 }
@@ -31,7 +33,12 @@ type RelayedNode struct {
 	AdvertisedAddress string `json:"advertised_address"`
 	// DialProxyAddress is the HTTP CONNECT proxy of the node's outbound connections.
 	DialProxyAddress string    `json:"dial_proxy_address"`
+	Role             string    `json:"role"`
 	Partition        Partition `json:"partition"`
+}
+
+func (n RelayedNode) isPartitionedFrom(peer RelayedNode) bool {
+	return n.Partition.PeerRole != "" && n.Partition.PeerRole == peer.Role
 }
 
 type relay struct {
@@ -139,8 +146,10 @@ func (r *relay) waitUntilConnected(source, target string) (address string) {
 	for {
 		r.mutex.Lock()
 		targetNode, relayed := r.nodes[target]
-		stalled, changed := r.nodes[source].Partition.Outbound || targetNode.Partition.Inbound, r.changed
+		sourceNode, changed := r.nodes[source], r.changed
 		r.mutex.Unlock()
+		stalled := sourceNode.Partition.Outbound || targetNode.Partition.Inbound ||
+			sourceNode.isPartitionedFrom(targetNode) || targetNode.isPartitionedFrom(sourceNode)
 		if stalled && r.ctx.Err() == nil {
 			select {
 			case <-changed:

@@ -261,6 +261,7 @@ func (c *Cluster) updateRelay(ctx context.Context) error {
 				nodes = append(nodes, emulator.RelayedNode{
 					Address: node.Address, AdvertisedAddress: formatAddress(node.FirstPort + advertisedPort),
 					DialProxyAddress: formatAddress(node.FirstPort + dialProxyPort), Partition: node.Partition,
+					Role: node.Role,
 				})
 			}
 		}

@@ -26,6 +26,7 @@ var faults = []fault{
 	{"pause", 4, (*run).injectPause},
 	{"partition", 4, (*run).injectPartition},
 	{"isolation", 3, (*run).injectIsolation},
+	{"leader-partition", 3, (*run).injectLeaderPartition},
 	{"terminate", 1, (*run).injectTermination},
 	{"restart-order", 2, (*run).injectRestartOrder},
 	{"cache", 3, (*run).injectCacheDamage},
@@ -181,6 +182,18 @@ func (r *run) injectIsolation(ctx context.Context, random *rand.Rand) {
 	}
 	r.partitionNodes(ctx, getIDs(nodes), emulator.Partition{Outbound: true}, duration)
 	group.Wait()
+}
+
+// injectLeaderPartition cuts nodes off from the coordinators only, for longer than a leader waits for a proxy. They
+// continue to serve with outdated routing and schemas, while the other nodes have the current ones.
+func (r *run) injectLeaderPartition(ctx context.Context, random *rand.Rand) {
+	duration := drawDuration(random, 6*time.Second, 9*time.Second).Round(time.Millisecond)
+	r.partitionNodes(
+		ctx,
+		getIDs(r.drawNodes(random)),
+		emulator.Partition{PeerRole: localcluster.RoleCoordinator},
+		duration,
+	)
 }
 
 func (r *run) partitionNodes(ctx context.Context, ids []string, partition emulator.Partition, duration time.Duration) {

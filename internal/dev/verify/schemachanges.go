@@ -159,8 +159,28 @@ func (w *workload) newPartialUpsertStep(c *modeledCollection, slots []history.Ro
 
 func (c *modeledCollection) newAddFieldStep() modelStep {
 	name := formatAddedField(c.addedFieldCount)
-	send := func(ctx context.Context, sender *client) error { return sender.addField(ctx, c.name, name) }
+	// A proxy without a leader cannot add the field, and that is when another one must.
+	send := func(ctx context.Context, sender *client) error {
+		return sender.callEachEndpoint(func(endpoint *client) error { return endpoint.addField(ctx, c.name, name) })
+	}
 	return modelStep{addFieldStepName, send, func() { c.addedFieldCount++ }}
+}
+
+// callEachEndpoint makes concurrent calls, and succeeds if one does and none has a model error.
+func (c *client) callEachEndpoint(call func(endpoint *client) error) error {
+	errs := make([]error, len(c.connections))
+	var group sync.WaitGroup
+	for index := range errs {
+		group.Go(func() { errs[index] = call(c.selectEndpoint(index)) })
+	}
+	group.Wait()
+	if index := slices.IndexFunc(errs, isModelError); index >= 0 {
+		return errs[index]
+	}
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
 }
 
 // listPartitionSteps replaces namedPartition by an empty one.
@@ -224,7 +244,7 @@ func (w *workload) changeModeledCollection(ctx context.Context, random *rand.Ran
 	c.pendingSteps = w.drawSteps(random, c, slots)
 	stopRewrites := w.startRewrites(ctx, random, c.table, slots)
 	if c.pendingSteps[0].name == addFieldStepName {
-		c.pendingSteps = []modelStep{overlapSteps(c.pendingSteps[0], c.pendingSteps[1])}
+		c.pendingSteps = []modelStep{c.overlapSteps(c.pendingSteps[0], c.pendingSteps[1], slots)}
 	}
 	err := w.sendPendingSteps(ctx, c)
 	stopRewrites()
@@ -234,9 +254,9 @@ func (w *workload) changeModeledCollection(ctx context.Context, random *rand.Ran
 	return w.compareWithModel(ctx, c)
 }
 
-// overlapSteps also attempts write while change is in progress, when only some proxies have the new schema. It does not
-// repeat a write that has succeeded, which would hide the loss of its values.
-func overlapSteps(change, write modelStep) modelStep {
+// overlapSteps also attempts write while change is in progress, when only some proxies have the new schema, and then
+// rewrites slots through each proxy. It does not repeat a write that has succeeded, which would hide a lost value.
+func (c *modeledCollection) overlapSteps(change, write modelStep, slots []history.Row) modelStep {
 	const attemptInterval = 2 * time.Millisecond
 	isWritten := false
 	send := func(ctx context.Context, sender *client) error {
@@ -246,6 +266,10 @@ func overlapSteps(change, write modelStep) modelStep {
 			for !isWritten && syncutil.Sleep(changing, attemptInterval) {
 				isWritten = write.send(ctx, sender) == nil
 			}
+			// It fails for a removed row.
+			_ = sender.callEachEndpoint(
+				func(endpoint *client) error { return endpoint.rewriteSlots(ctx, c.table, slots) },
+			)
 		})
 		err := change.send(ctx, sender)
 		endChange()
@@ -297,12 +321,17 @@ func (w *workload) sendPendingSteps(ctx context.Context, c *modeledCollection) e
 	return nil
 }
 
-// reportModelError returns err. It is a violation if a proxy has returned wrong rows, or has not known a field or a
-// partition whose creation had returned.
-func (w *workload) reportModelError(c *modeledCollection, callName string, err error) error {
+// isModelError reports whether a proxy has returned wrong rows, or has not known a field or a partition whose creation
+// had returned.
+func isModelError(err error) bool {
 	const invalidParameterPrefix, partitionNotFoundPrefix = "code 1100:", "code 200:"
-	if err != nil && (errors.Is(err, errWrongContent) || strings.HasPrefix(err.Error(), invalidParameterPrefix) ||
-		strings.HasPrefix(err.Error(), partitionNotFoundPrefix)) {
+	return err != nil && (errors.Is(err, errWrongContent) || strings.HasPrefix(err.Error(), invalidParameterPrefix) ||
+		strings.HasPrefix(err.Error(), partitionNotFoundPrefix))
+}
+
+// reportModelError returns err, and adds a violation if it is a model error.
+func (w *workload) reportModelError(c *modeledCollection, callName string, err error) error {
+	if isModelError(err) {
 		w.addViolation(history.RuleRowContent, "%s: %s: %v", c.name, callName, err)
 	}
 	return err
