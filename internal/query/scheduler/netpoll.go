@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
+	"unsafe"
 )
 
 // pollPipe is created by the first pollNetwork, and is never closed.
@@ -36,21 +38,33 @@ func waitForPipeLocked() (err error) {
 	if err != nil {
 		return err
 	}
-	var buffer [1]byte
-	var writeError error
-	isWritten := false
-	// Read waits for the poller each time that the function returns false.
-	err = descriptor.Read(func(uintptr) (isDone bool) {
-		if isWritten {
-			return true
-		}
-		_, writeError = pollPipe.writer.Write(buffer[:])
-		isWritten = true
-		return writeError != nil
-	})
-	if err := errors.Join(err, writeError); err != nil {
+	writer, err := pollPipe.writer.SyscallConn()
+	if err != nil {
 		return err
 	}
-	_, err = pollPipe.reader.Read(buffer[:])
-	return err
+	var controlError error
+	var errno syscall.Errno
+	isWritten := false
+	// Read waits for the poller each time that the function returns false.
+	err = descriptor.Read(func(readEnd uintptr) (isDone bool) {
+		if isWritten {
+			errno = transferByte(syscall.SYS_READ, readEnd)
+			return true
+		}
+		controlError = writer.Control(func(writeEnd uintptr) { errno = transferByte(syscall.SYS_WRITE, writeEnd) })
+		isWritten = true
+		return controlError != nil || errno != 0
+	})
+	if errno != 0 {
+		return errno
+	}
+	return errors.Join(err, controlError)
+}
+
+// transferByte does not announce its call, which cannot block. That would wake the runtime's monitor thread, which then
+// polls every 20 µs (journal/search/many-nodes.md).
+func transferByte(callNumber, descriptor uintptr) syscall.Errno {
+	var buffer [1]byte
+	_, _, errno := syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(&buffer)), 1)
+	return errno
 }
