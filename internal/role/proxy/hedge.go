@@ -23,6 +23,9 @@ const (
 	minHedgeDelay = 2 * time.Millisecond
 	// One call in hedgeTailRatio is expected to exceed the delay.
 	hedgeTailRatio = 50
+	// The delay's upper bound rises to medianHedgeFactor times the median call. A saturated host delays most calls, and
+	// their hedges would only add load. A slow minority of the nodes does not move the median.
+	medianHedgeFactor = 4
 	// One hedge is earned by every hedgeCost first calls, so hedging adds at most 10% load.
 	hedgeCost      = 10
 	maxSavedHedges = 256
@@ -33,7 +36,7 @@ const (
 	backlogHedgeDelay = 125 * time.Millisecond
 )
 
-// getMaxHedgeDelay returns the delay of a class before any measurement, and its upper bound.
+// getMaxHedgeDelay returns the delay of a class before any measurement, and its upper bound while most calls are fast.
 func getMaxHedgeDelay(class readClass) time.Duration {
 	return [readClassCount]time.Duration{lightRead: 15 * time.Millisecond, strongRead: 25 * time.Millisecond, heavyRead: time.Second}[class]
 }
@@ -51,7 +54,7 @@ func (c *call) isExpensive(now time.Duration) bool {
 
 // latencyQuantile tracks the duration that one call in hedgeTailRatio exceeds, by stepping up for a
 // slower call and stepping down hedgeTailRatio times less for a faster one. Races only lose steps.
-type latencyQuantile struct{ estimate atomic.Int64 }
+type latencyQuantile struct{ estimate, median atomic.Int64 }
 
 func (q *latencyQuantile) getDelay(class readClass) time.Duration {
 	if estimate := q.estimate.Load(); estimate != 0 {
@@ -66,9 +69,24 @@ func (q *latencyQuantile) addDuration(class readClass, duration time.Duration) {
 	if duration > previous {
 		estimate = previous + previous/16
 	}
-	if estimate = min(max(estimate, minHedgeDelay), getMaxHedgeDelay(class)); estimate != previous {
+	maxDelay := max(getMaxHedgeDelay(class), medianHedgeFactor*q.updateMedian(duration))
+	if estimate = min(max(estimate, minHedgeDelay), maxDelay); estimate != previous {
 		q.estimate.Store(int64(estimate))
 	}
+}
+
+// updateMedian needs hundreds of calls to double the median, so the backlog of one stall changes it little.
+func (q *latencyQuantile) updateMedian(duration time.Duration) (median time.Duration) {
+	const stepDivisor = 512
+	previous := time.Duration(q.median.Load())
+	median = previous - previous/stepDivisor
+	if duration > previous {
+		median = previous + previous/stepDivisor
+	}
+	if median = min(max(median, minHedgeDelay), backlogHedgeDelay/medianHedgeFactor); median != previous {
+		q.median.Store(int64(median))
+	}
+	return median
 }
 
 // hedgeBudget is a token bucket that first calls fill. The zero value is full.

@@ -227,6 +227,23 @@ func TestHedgeDelayTracksTheTailAndTheBudgetBoundsHedges(t *testing.T) {
 	assert.InDelta(t, maxSavedHedges+10000/hedgeCost, hedgeCount, 2)
 }
 
+func TestHedgeDelayExceedsItsBoundOnlyIfMostCallsAreSlow(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var quantile latencyQuantile
+	measureDelay := func(slowFraction float64) time.Duration {
+		for range 20000 {
+			maxDuration := 3 * time.Millisecond
+			if random.Float64() < slowFraction {
+				maxDuration = 60 * time.Millisecond
+			}
+			quantile.addDuration(lightRead, time.Duration(random.Int64N(int64(maxDuration))))
+		}
+		return quantile.getDelay(lightRead)
+	}
+	assert.InEpsilon(t, 59*time.Millisecond, measureDelay(1), 0.1)
+	assert.InEpsilon(t, getMaxHedgeDelay(lightRead), measureDelay(0.33), 0.05)
+}
+
 func TestFilterQueryIsChargedForItsResultInsteadOfItsLimit(t *testing.T) {
 	nodes := startNodes(t, 1)
 	collection := makeCollection(nodes)
