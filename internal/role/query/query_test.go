@@ -271,6 +271,19 @@ func TestIsolatedReplicaRefusesBeforeItIsFiveSecondsStale(t *testing.T) {
 	})
 }
 
+func TestFreshnessCheckOfOneReadDoesNotCoverALaterOne(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		time.Sleep(time.Millisecond)
+		f.requireRowCount(false, 0)
+		f.nodeStore.SetInterceptor(
+			func(context.Context, objstore.Request, func() error) error { return errors.New("unreachable") },
+		)
+		time.Sleep(wal.MaxStaleness)
+		f.requireRefusal("")
+	})
+}
+
 func TestOldNodeStopsServingAtANewSegmentOrRecord(t *testing.T) {
 	for _, isSegment := range []bool{true, false} {
 		runWithFixture(t, func(f *fixture) {
