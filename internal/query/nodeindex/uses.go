@@ -168,11 +168,16 @@ func (l *useList) ensureUseLocked(target filter.IndexTarget, structure seguepb.F
 	return added
 }
 
+// isIndexUse reports whether encoded is for a structure of this package.
+func isIndexUse(encoded *seguepb.FilterUse) bool {
+	return encoded.GetStructure() == scalarIndex || encoded.GetStructure() == copiedColumn
+}
+
 // admitUseLocked is ensureUseLocked for the use of a read. It returns nil if that is invalid or exceeds the limit.
 func (l *useList) admitUseLocked(encoded *seguepb.FilterUse) *use {
 	structure := encoded.GetStructure()
 	target, err := filter.NewIndexTarget(l.schema, encoded.GetFieldId(), encoded.GetPath(), encoded.GetIsElements())
-	if err != nil || structure != scalarIndex && structure != copiedColumn {
+	if err != nil || !isIndexUse(encoded) {
 		return nil
 	}
 	if needed := l.getNeeds(); needed.isFull(structure) && !target.Equal(l.keyTarget) {
@@ -256,7 +261,7 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 	for _, known := range previous.uses {
 		known.isDeclared, known.sharedExpiryTime = false, time.Time{}
 	}
-	if len(shared) > 0 {
+	if slices.ContainsFunc(shared, isIndexUse) {
 		l.initialExpiryTime = time.Time{}
 	}
 	for _, target := range declared {

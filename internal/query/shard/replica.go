@@ -63,6 +63,7 @@ type Replica struct {
 	view atomic.Pointer[View]
 
 	iterations iterationCache
+	sharedUses atomic.Pointer[seguepb.FilterUses]
 
 	// loadMutex serializes LoadManifest. It is taken before mutex.
 	loadMutex sync.Mutex

@@ -58,26 +58,31 @@ func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) 
 		filecache.FindRanges(files, filecache.IndexPriority, locations...)...)
 }
 
-// copySearchedRanges makes a column of a new segment resident if searches use that column of the replica's segments.
-// One segment that is not resident would make each search record its reads of all others.
+// copySearchedRanges makes a column of a new segment resident if searches use that column of the replica's segments, or
+// of its peers. One segment that is not resident would make each search record its reads of all others.
 func (l *loader) copySearchedRanges(ctx context.Context, added *openSegment) {
-	if l.start == nil {
-		return
-	}
 	for columnIndex, ranges := range added.ranges {
-		var useTime time.Time
-		for _, previous := range l.start.segments {
-			for _, r := range previous.getValueRanges(columnIndex) {
-				if r.GetUseTime().After(useTime) {
-					useTime = r.GetUseTime()
-				}
-			}
+		useTime := l.getPeerUseTime(added.Table.Columns[columnIndex].FieldID)
+		if l.start != nil && l.start.getUseTime(columnIndex).After(useTime) {
+			useTime = l.start.getUseTime(columnIndex)
 		}
 		for _, r := range ranges.listRanges() {
 			r.MarkUsed(useTime)
 			r.MakeResident(ctx)
 		}
 	}
+}
+
+// getUseTime returns when a search has last used a column of the segments.
+func (v *View) getUseTime(columnIndex int) (useTime time.Time) {
+	for _, segment := range v.segments {
+		for _, r := range segment.getValueRanges(columnIndex) {
+			if r.GetUseTime().After(useTime) {
+				useTime = r.GetUseTime()
+			}
+		}
+	}
+	return useTime
 }
 
 // FindResidentColumns returns the columns whose values and vector indexes need no verification in any part, as long as

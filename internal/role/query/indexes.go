@@ -39,9 +39,16 @@ func (c *component) reportFilterUses(report *seguepb.NodeReport) {
 	c.directiveMutex.Lock()
 	defer c.directiveMutex.Unlock()
 	report.FilterUses = map[uint64]*seguepb.FilterUses{}
-	for id, index := range c.indexes {
-		if uses := index.ListUnsharedUses(); len(uses) > 0 {
-			report.FilterUses[id] = &seguepb.FilterUses{Uses: uses}
+	addUses := func(collectionID uint64, uses []*seguepb.FilterUse) {
+		if len(uses) > 0 {
+			known := report.FilterUses[collectionID].GetUses()
+			report.FilterUses[collectionID] = &seguepb.FilterUses{Uses: append(known, uses...)}
 		}
+	}
+	for id, index := range c.indexes {
+		addUses(id, index.ListUnsharedUses())
+	}
+	for key, held := range *c.replicas.Load() {
+		addUses(key.collectionID, held.shard.ListUnsharedUses())
 	}
 }

@@ -151,6 +151,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			ordinal = ordinals[index]
 		}
 		held.background.SetOrdinal(ordinal)
+		held.shard.SetSharedUses(assignment.GetFilterUses())
 		held.index.SetGroup(held.shard, assignment.GetGroupId())
 		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
 		replicas[key] = held

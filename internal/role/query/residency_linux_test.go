@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
 	"github.com/segue-db/segue/internal/format/segment/segmentv1"
@@ -36,5 +37,48 @@ func TestResidentBytesFollowTheMemoryLimitAndTheHeap(t *testing.T) {
 			require.Zero(f.t, residency.GetResidentBytes())
 			return nil
 		}))
+	})
+}
+
+func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
+	if memory.NewBudget().ReadEvictableLimits().GrowthBytes < 2<<30 {
+		t.Skip("the machine has little free memory")
+	}
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		m.limitBytes.Store(64 << 30)
+		f.appendChunk(recordv1.Codec{})
+		manifest, keyColumn := f.commitManifest(segmentv1.Codec{}), filter.GetColumnSet(0)
+		reportUses := func() *seguepb.FilterUses {
+			report := &seguepb.NodeReport{}
+			f.component.FillReport(report)
+			return report.GetFilterUses()[collectionID]
+		}
+		// restartReplica reports whether the keys are resident in the first view of a new replica.
+		restartReplica := func(uses *seguepb.FilterUses) (isResident bool) {
+			f.component.ApplyDirective(&seguepb.NodeDirective{})
+			time.Sleep(time.Minute)
+			require.Zero(f.t, f.component.env.Cache.GetResidency().GetResidentBytes())
+			assignment := &seguepb.ReplicaAssignment{Collection: f.collection, Manifest: manifest, FilterUses: uses}
+			f.component.ApplyDirective(&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{assignment}})
+			for f.getReplica().shard.GetEndSequence() == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			view, _ := f.getReplica().shard.AcquireView()
+			defer view.Release()
+			return view.FindResidentColumns(0)&keyColumn != 0
+		}
+		require.False(f.t, restartReplica(nil))
+		require.Nil(f.t, reportUses())
+
+		view, _ := f.getReplica().shard.AcquireView()
+		view.FindResidentColumns(keyColumn)
+		view.Release()
+		uses := reportUses()
+		require.Len(f.t, uses.GetUses(), 1)
+		require.True(f.t, restartReplica(uses))
+		require.Nil(f.t, reportUses(), "a replica without searches must not extend the use")
+
+		time.Sleep(10 * time.Minute)
+		require.False(f.t, restartReplica(uses), "the use has expired")
 	})
 }
