@@ -1073,10 +1073,12 @@ type ReadResponse struct {
 	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
 	// For a filtered search: ivf.Searcher.GetLevelFactor of the last query vector, in percent, and at least 1.
 	// A node that predates it reports 0.
-	LevelFactorPercent uint32          `protobuf:"varint,15,opt,name=level_factor_percent,json=levelFactorPercent,proto3" json:"level_factor_percent,omitempty"`
-	TermStatistics     *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LevelFactorPercent uint32 `protobuf:"varint,15,opt,name=level_factor_percent,json=levelFactorPercent,proto3" json:"level_factor_percent,omitempty"`
+	// For a search: ivf.Searcher.GetOtherFingerprint of the last query vector.
+	OtherCodebookFingerprint uint32          `protobuf:"varint,26,opt,name=other_codebook_fingerprint,json=otherCodebookFingerprint,proto3" json:"other_codebook_fingerprint,omitempty"`
+	TermStatistics           *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1210,6 +1212,13 @@ func (x *ReadResponse) GetDistanceResiduals() []float32 {
 func (x *ReadResponse) GetLevelFactorPercent() uint32 {
 	if x != nil {
 		return x.LevelFactorPercent
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetOtherCodebookFingerprint() uint32 {
+	if x != nil {
+		return x.OtherCodebookFingerprint
 	}
 	return 0
 }
@@ -1399,7 +1408,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12needs_total_length\x18\x03 \x01(\bR\x10needsTotalLength\"f\n" +
 	"\x0eTermStatistics\x12!\n" +
 	"\ftotal_length\x18\x01 \x01(\x04R\vtotalLength\x121\n" +
-	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xa8\x05\n" +
+	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xe6\x05\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1417,7 +1426,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
 	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x120\n" +
-	"\x14level_factor_percent\x18\x0f \x01(\rR\x12levelFactorPercent\x12>\n" +
+	"\x14level_factor_percent\x18\x0f \x01(\rR\x12levelFactorPercent\x12<\n" +
+	"\x1aother_codebook_fingerprint\x18\x1a \x01(\rR\x18otherCodebookFingerprint\x12>\n" +
 	"\x0fterm_statistics\x18\x1e \x01(\v2\x15.segue.TermStatisticsR\x0etermStatisticsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +

@@ -141,6 +141,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	if e.program != nil {
 		e.response.LevelFactorPercent = uint32(100*searcher.GetLevelFactor()) + 1
 	}
+	e.response.OtherCodebookFingerprint = searcher.GetOtherFingerprint()
 	e.readLog.VerifyReads()
 	e.verifyReads()
 	e.response.Distances = slices.Grow(e.response.Distances, len(e.hits))[:len(e.hits)]

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,13 +20,17 @@ const (
 	codebookRetryDelay         = time.Second
 	// codebookStartTimeout bounds the wait of a starting proxy, so that it also starts with the bucket down.
 	codebookStartTimeout = time.Second
+	// Searches rank an inactive codebook for inactiveUseTimeout after a node has reported that rows still use it.
+	inactiveUseTimeout = time.Second
 )
 
-// codebookEntry is an active codebook. Until it is loaded, the query nodes rank its centroids.
+// codebookEntry is a codebook that is or was active. Until it is loaded, the query nodes rank its centroids.
 type codebookEntry struct {
 	reference *seguepb.CodebookReference
 	loaded    atomic.Pointer[ivf.Codebook]
 	cancel    context.CancelFunc
+	// useEndTime is the time of readClock until which searches rank the codebook although it is not active.
+	useEndTime atomic.Int64
 }
 
 // codebookCache loads the active codebooks in the background. The router's mutex guards it.
@@ -41,13 +46,13 @@ func newCodebookCache(files *filecache.Cache, logger *slog.Logger) *codebookCach
 	return &codebookCache{files: files, logger: logger, loadSlots: make(chan struct{}, maxConcurrentCodebookLoads)}
 }
 
-// retainActive starts to load the active codebooks of routing and drops all others.
+// retainActive starts to load the active codebooks of routing, and drops those that routing lacks.
 func (c *codebookCache) retainActive(routing *seguepb.Routing) {
 	retained := map[string]*codebookEntry{}
 	for _, collection := range routing.GetCollections() {
 		for _, reference := range collection.GetCollection().GetCodebooks() {
 			key := reference.GetFile().GetKey()
-			if !reference.GetActive() || retained[key] != nil {
+			if !reference.GetActive() && c.entries[key] == nil || retained[key] != nil {
 				continue
 			}
 			if retained[key] = c.entries[key]; retained[key] == nil {
@@ -79,15 +84,51 @@ func (r *router) waitForCodebooks(ctx context.Context) {
 	}
 }
 
-// listActive returns the entries of a collection in the routing of the last retainActive.
-func (c *codebookCache) listActive(collection *seguepb.CollectionRecord) []*codebookEntry {
+// listEntries returns the active or the inactive entries of a collection in the routing of the last retainActive.
+func (c *codebookCache) listEntries(collection *seguepb.CollectionRecord, isActive bool) []*codebookEntry {
 	var entries []*codebookEntry
 	for _, reference := range collection.GetCodebooks() {
-		if reference.GetActive() {
-			entries = append(entries, c.entries[reference.GetFile().GetKey()])
+		if entry := c.entries[reference.GetFile().GetKey()]; entry != nil && reference.GetActive() == isActive {
+			entries = append(entries, entry)
 		}
 	}
 	return entries
+}
+
+// findRankable returns the loaded codebook if it can rank the vectors of search, or nil.
+func (e *codebookEntry) findRankable(search *seguepb.Search, dimension int) *ivf.Codebook {
+	loaded := e.loaded.Load()
+	if loaded == nil || e.reference.GetFieldId() != search.FieldId || loaded.Metric() != search.Metric ||
+		loaded.Dimension() != dimension {
+		return nil
+	}
+	return loaded
+}
+
+// listUsedInactive returns the inactive codebooks that the nodes need for search, during a reassignment.
+func (r *route) listUsedInactive(search *seguepb.Search, dimension int) (used []*ivf.Codebook) {
+	for _, entry := range r.inactiveCodebooks {
+		if loaded := entry.findRankable(
+			search,
+			dimension,
+		); loaded != nil &&
+			int64(readClock()) < entry.useEndTime.Load() {
+			used = append(used, loaded)
+		}
+	}
+	return used
+}
+
+// recordCodebookUses reads every answer, since the shards finish a reassignment at different times.
+func (r *route) recordCodebookUses(calls []*call) {
+	for _, entry := range r.inactiveCodebooks {
+		loaded := entry.loaded.Load()
+		if loaded != nil && slices.ContainsFunc(calls, func(c *call) bool {
+			return c.state == callAccepted && c.getResponse().GetOtherCodebookFingerprint() == loaded.Fingerprint()
+		}) {
+			entry.useEndTime.Store(int64(readClock() + inactiveUseTimeout))
+		}
+	}
 }
 
 func (c *codebookCache) loadWithRetries(ctx context.Context, entry *codebookEntry) {

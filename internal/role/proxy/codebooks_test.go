@@ -100,3 +100,39 @@ func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing
 		assert.Equal(t, [][]byte{trained.Rank(nil, []float32{3}, ivf.RankOptions{K: 5})}, search.Probes)
 	}
 }
+
+func TestSearchRanksAnInactiveCodebookWhileNodesReportIt(t *testing.T) {
+	trained := trainCodebook(t)
+	reference := &seguepb.CodebookReference{Id: 9, File: &seguepb.FileReference{Key: "inactive"}}
+	active, inactive := &codebookEntry{}, &codebookEntry{reference: reference}
+	active.loaded.Store(trained)
+	inactive.loaded.Store(trained)
+	cache := &codebookCache{entries: map[string]*codebookEntry{"inactive": inactive}}
+	record := &seguepb.CollectionRecord{Codebooks: []*seguepb.CodebookReference{
+		reference, {Id: 8, File: &seguepb.FileReference{Key: "never loaded"}},
+	}}
+	cache.retainActive(&seguepb.Routing{Collections: []*seguepb.CollectionRoute{{Collection: record}}})
+	target := &route{codebooks: []*codebookEntry{active}, inactiveCodebooks: cache.listEntries(record, false)}
+	require.Equal(t, []*codebookEntry{inactive}, target.inactiveCodebooks)
+
+	requireRanking := func(others ...*ivf.Codebook) {
+		search := &seguepb.Search{Metric: seguepb.Metric_METRIC_L2, Vectors: make([]byte, 4)}
+		r := &read{readPlan: readPlan{search: search, queryCount: 1}}
+		r.options.Limit = 5
+		r.rankCentroids(t.Context(), target)
+		expected := ivf.RankCodebooks(nil, trained, others, []float32{0}, ivf.RankOptions{K: 5})
+		require.Equal(t, [][]byte{expected}, search.Probes)
+	}
+	calls := []*call{{state: callAccepted}, {state: callAccepted}}
+	target.recordCodebookUses(calls)
+	requireRanking()
+	calls[1].getResponse().OtherCodebookFingerprint = trained.Fingerprint()
+	reportTime := readClock()
+	target.recordCodebookUses(calls)
+	require.GreaterOrEqual(t, inactive.useEndTime.Load(), int64(reportTime+inactiveUseTimeout))
+	// The offset keeps a slow test from reaching the timeout.
+	inactive.useEndTime.Add(int64(time.Hour))
+	requireRanking(trained)
+	inactive.useEndTime.Add(-int64(time.Hour + inactiveUseTimeout))
+	requireRanking()
+}

@@ -49,3 +49,63 @@ func TestReassignmentKeepsRecallAndProbesEachCodebookAsIfItHadAllRows(t *testing
 		assert.Less(t, countProbedLists(query, queries, sources)/separateCount, maxRatio, "%d%% reassigned", percent)
 	}
 }
+
+// buildReassignment returns sources in which the first 5% of the rows have the new codebook.
+func buildReassignment(t *testing.T) (oldCodebook, newCodebook *ivf.Codebook, sources []ivf.Source, queries []float32) {
+	const rowCount, boundary = 20_000, 1000 * testDimension
+	source := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: testDimension, Seed: 3})
+	rows := dataset.GetRows(source, 0, rowCount)
+	oldCodebook = trainCodebook(t, rows[:len(rows)/2], testDimension, metricL2)
+	newCodebook = trainCodebook(t, rows[len(rows)/2:], testDimension, metricL2)
+	return oldCodebook, newCodebook, slices.Concat(
+		buildRun(t, allCodecs[1], newCodebook, rows[:boundary], 1),
+		buildRun(t, allCodecs[1], oldCodebook, rows[boundary:], 1),
+	), dataset.GetRows(source, rowCount, 50)
+}
+
+func TestSearchDuringAReassignment(t *testing.T) {
+	oldCodebook, newCodebook, sources, queries := buildReassignment(t)
+	searcher := ivf.AcquireSearcher()
+	defer searcher.Release()
+	search := func(vector []float32, probes []byte, sources []ivf.Source) []ivf.Hit {
+		query := ivf.Query{Metric: metricL2, K: 10, Vector: vector, Probes: probes}
+		return slices.Clone(searcher.Search(&query, sources))
+	}
+	rank := func(vector []float32, others ...*ivf.Codebook) []byte {
+		return ivf.RankCodebooks(nil, newCodebook, others, vector, ivf.RankOptions{K: 10})
+	}
+	vector, otherVector := queries[:testDimension], queries[testDimension:][:testDimension]
+
+	t.Run("reports the inactive codebook", func(t *testing.T) {
+		for _, probes := range [][]byte{rank(vector), rank(vector, oldCodebook)} {
+			search(vector, probes, sources)
+			assert.Equal(t, oldCodebook.Fingerprint(), searcher.GetOtherFingerprint())
+			search(vector, probes, sources[:1])
+			assert.Zero(t, searcher.GetOtherFingerprint())
+		}
+	})
+	t.Run("uses the probes of both codebooks", func(t *testing.T) {
+		for _, part := range [][]ivf.Source{sources[:1], sources[1:]} {
+			expected := search(vector, nil, part)
+			assert.Equal(t, expected, search(vector, rank(vector, oldCodebook), part))
+			assert.NotEqual(t, expected, search(vector, rank(otherVector, oldCodebook), part))
+		}
+	})
+	t.Run("accepts truncated probes", func(t *testing.T) {
+		probes := rank(vector, oldCodebook)
+		for size := range probes {
+			assert.Len(t, search(vector, probes[:size], sources), 10)
+		}
+	})
+	t.Run("reranks about as many rows as with one codebook", func(t *testing.T) {
+		countRerankedRows := func(sources []ivf.Source) (rowCount float64) {
+			for vector := range slices.Chunk(queries, testDimension) {
+				search(vector, nil, sources)
+				rowCount += float64(searcher.GetStatistics().RefinedRows + searcher.GetStatistics().ExactRows)
+			}
+			return rowCount
+		}
+		ratio := countRerankedRows(sources) / countRerankedRows(sources[1:])
+		assert.Less(t, ratio, 1.15)
+	})
+}

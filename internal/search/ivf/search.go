@@ -23,6 +23,8 @@ type Searcher struct {
 	collector
 	statistics  Statistics
 	levelFactor float32
+	// otherFingerprint is the result of GetOtherFingerprint.
+	otherFingerprint uint32
 	// earlierCodeCount is statistics.ScannedCodes at the start of runRounds.
 	earlierCodeCount int
 
@@ -79,7 +81,7 @@ func (s *Searcher) GetLevelFactor() float32 { return s.levelFactor }
 // by tie order. With MaxDistance or ReturnsShare, an approximate search may return fewer.
 // The hits are valid until the next call or Release.
 func (s *Searcher) Search(query *Query, sources []Source) []Hit {
-	s.statistics, s.levelFactor, s.results = Statistics{}, 0, s.results[:0]
+	s.statistics, s.levelFactor, s.otherFingerprint, s.results = Statistics{}, 0, 0, s.results[:0]
 	if query.K <= 0 {
 		return s.results
 	}

@@ -43,13 +43,13 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 	if r.Fingerprint != nil {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
-	if len(r.IterationViews) == 0 && r.TermStatistics == nil {
+	if len(r.IterationViews) == 0 && r.TermStatistics == nil && r.OtherCodebookFingerprint == 0 {
 		return buffer, nil
 	}
-	return proto.MarshalOptions{}.MarshalAppend(
-		buffer,
-		&seguepb.ReadResponse{IterationViews: r.IterationViews, TermStatistics: r.TermStatistics},
-	)
+	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadResponse{
+		IterationViews: r.IterationViews, TermStatistics: r.TermStatistics,
+		OtherCodebookFingerprint: r.OtherCodebookFingerprint,
+	})
 }
 
 func appendColumn(buffer []byte, data *seguepb.ColumnData) []byte {
@@ -124,6 +124,8 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			response.BacklogAgeMs = uint32(r.value)
 		case r.tag == 15<<3|varintType:
 			response.LevelFactorPercent = uint32(r.value)
+		case r.tag == 26<<3|varintType:
+			response.OtherCodebookFingerprint = uint32(r.value)
 		default:
 			r.mergeField(response)
 		}
