@@ -18,6 +18,8 @@ const (
 	verifiedStepBytes = 256 << 10
 	// verifiedBytesPerNanosecond estimates the speed of the checksum.
 	verifiedBytesPerNanosecond = 8
+	// Sorting a row and verifying its block alone cost as much as the checksum of singleRowBytes consecutive bytes.
+	singleRowBytes = 6 * filecache.BlockBytes
 )
 
 // VerifyValue returns filecache.ErrDamaged unless the stored form of one value has its original bytes.
@@ -89,9 +91,9 @@ func (s *RowSet) VerifyRows(columnIndex int, rows []uint32, checkpoint *preempt.
 	if len(rows) == 0 || !s.needsVerification(columnIndex) {
 		return
 	}
-	first, maxGap := slices.Min(rows), uint32(filecache.BlockBytes/s.estimateValueBytes(columnIndex)+1)
-	// Sorting a row costs more than the checksum of a block.
-	if last := slices.Max(rows); int(last-first) <= len(rows)*int(maxGap) {
+	valueBytes := s.estimateValueBytes(columnIndex)
+	first, maxGap := slices.Min(rows), uint32(filecache.BlockBytes/valueBytes+1)
+	if last := slices.Max(rows); int(last-first) <= len(rows)*(singleRowBytes/valueBytes+1) {
 		s.verifyInSteps(columnIndex, int(first), int(last)+1, checkpoint)
 		return
 	}
