@@ -22,6 +22,7 @@ func (r *run) injectZoneLoss(ctx context.Context, random *rand.Rand) {
 	ids := getIDs(slices.DeleteFunc(r.listNodes(r.config.FaultRoles...), func(node *localcluster.Node) bool {
 		return node.Zone != selected[0].Zone
 	}))
+	r.addEvent("loss of the zone %s", selected[0].Zone)
 	if duration := 2*time.Second + drawFaultDuration(random); random.IntN(2) == 0 {
 		r.killNodes(ctx, ids, duration)
 	} else {
