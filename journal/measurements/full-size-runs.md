@@ -80,3 +80,17 @@ At 1065163, no search failed in one run each. `retrain` had a worst window of 1,
 `overload` **missed** two targets, with an admitted p99 of 51 ms and 4.3 times the other collection's p99. That commit delays a surge's first refusal by 0.25 s.
 
 Two pairs of `headline --until finalized` without and with that code took 1,534 and 1,443, and 1,495 and 1,481 µs after `finalize`. The first of each pair lost 2 cores in its worst window, so this shows no cost but cannot bound it at 3%.
+
+## Release 0.5.0
+
+`headline --warmup 5s --baseline 20s`, three pairs on the AMD host, with the seeds 731701 to 731703. The first run of a3fa6a5 lost 9 cores to other tenants.
+
+| | a3fa6a5 | 0.5.0 |
+| --- | --- | --- |
+| Failed searches | 23,859, 0, 0 | 0, 0, 0 |
+| Worst window, ms | infinite, 36, 89 | 91, 32, 40 |
+| Server CPU µs per search | 1,618, 1,409, 1,444 | 1,165, 1,193, 1,233 |
+
+That is 15% less CPU time in the quiet pairs, and no proven gain in the window. In the restart, a search took about 1,790 µs, which is 1 to 7% above a3fa6a5, and in the conversion about 1,500.
+In one run each, `cold` met all its targets with 6.4 ms and 130 s, `failure` had 44.5 ms and a write stall of 1.7 s, and `capacity` took 454 µs, and 345 in its later stage.
+`overload` missed two targets in all three runs: the admitted p99 was 54, 79 and 103 ms, and the other collection's p99 rose 4.3, 8.1 and 8.5 times.
