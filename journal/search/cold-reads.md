@@ -82,3 +82,17 @@ One further run had the upgrade, two replicas, 600 searches/s and all five chang
 A node lost its merged index or its ordered codes for some seconds after the limit fell, when an allocation of 1 MiB was refused. Its indexes took 400 of the 672 MiB that they may use, so no rebuild could hold both copies.
 And the refusal of a flush's small index discarded the large one too. An index that is being rebuilt or extended now does not count, up to 15% of the limit.
 `TestReadsAreCorrectAfterAnyRefusedAllocation` now fills the heap to 65% instead of 40%, so that the same allocations are still refused.
+
+## The scenario at almost its full size
+
+One run of 0.5.0 on the 32-core AMD host, with 2,652,000 rows because its disk has 78 GiB. The six caches and the bucket shared that virtual disk. **It is not valid: 23,830 searches and 815 writes failed.** It had no violation, and a recall of 0.993.
+
+| Stage | Answers/s | p50, p99 (ms) | CPU µs per answer on query nodes |
+| --- | --- | --- | --- |
+| Baseline | 2,007 | 48, 539 | 11,643 |
+| Conversion, 441 s | 2,002 | 34, 901 | 10,758 |
+| Every node limited to about 1,700 MiB | 1,475 | 5,316, infinite | 8,348 |
+
+It has two limits. Without a memory limit, the third of the queries that are unlike the rows fills the host: each takes about 30 ms. The small runs did not show that, because they had a fifth of the rows and of the rate.
+Under the limit the nodes used only 12 cores, so they waited for the disk: by the counts above, 1,475 answers are about 55,000 direct reads per second. The disk's own counters were not recorded.
+A second round of calls for the global hits would need 20 reads per search, which is 60,000 per second in a burst, and so would not fit on this disk either.
