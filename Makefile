@@ -108,7 +108,7 @@ dist: build ## Build a release archive in dist/.
 	rm -rf dist/$(ARCHIVE)
 	mkdir -p dist/$(ARCHIVE)/bin
 	cp $(addprefix bin/,$(BINARIES)) dist/$(ARCHIVE)/bin
-	cp -R README.md CHANGELOG.md docs deploy dist/$(ARCHIVE)
+	cp -R README.md CHANGELOG.md docs deploy examples journal dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -rf dist/$(ARCHIVE)
 
