@@ -13,4 +13,28 @@ Reproduced in a package test.
 
 **Cost.** One GET for a chunk whose acknowledgement follows its PUT by over 1 s.
 
-**Remains.** The bucket loses a chunk before its acknowledgement, and that acknowledgement falls within a takeover. Only a third round trip for every write would show it. Owners of earlier releases keep the whole fault.
+## Second fix: claims
+
+**Symptom.** A successor found the end n. The owner then wrote chunk n and acknowledged it, and the bucket lost it before the successor's fence took its key. The loss could also precede the search, if the copy or the stored end followed it.
+The model had excluded every loss during a search.
+
+**Wrong guess.** This entry said that only a third round trip for every write would show the loss. That round trip would not even suffice: the loss can follow it.
+
+| Option | Verdict |
+| --- | --- |
+| The successor looks for a copy after its fence | Each fenced owner leaves such a copy, so it proves no loss. |
+| It then replaces its fence with that copy | That PUT can arrive after a third owner has become active. |
+| It logs the copy's records again | A replica can have them at both positions. |
+| It reads the stored end after its fence | If it crashes in between, its successor finds a consistent log. |
+| It first creates a claim at the copy's key, and then reads the stored end | Chosen. |
+
+**Fix.** The copy's PUT was already conditional, so either the copy or the claim takes that key. A successor that finds the copy restores the chunk. An owner without a stored copy reads the key after it has stored the end, and a claim ends
+its term. Each side writes before it reads, so one of them sees the other, whatever the delays. A handover needs no claim, since the predecessor has written its last chunk.
+
+**Tests.** `TestNoFenceHidesAnAcknowledgedChunkThatIsLostDuringTheTakeover` loses the chunk before each request of a takeover in turn; 45 of its 56 cases fail without the fix. The model now loses chunks during the successor's search, and needs each of the three new rules.
+
+Four tests let an owner write beside a stalled takeover. They now delete the claim, as for an owner of an earlier release, and keep their assertions. One lets the claim's GET succeed, and two count one more request.
+
+**Cost.** One round trip in a takeover after a crash. One GET before the acknowledgement of a chunk above 512 KiB, or of one whose copy is 100 ms late. A successor that fails after its claim costs the owner its term, as its fence would.
+
+**Remains.** A takeover by or from a release before 0.6.0. A replica can also keep the rows of a lost chunk that was never acknowledged, until the next flush.

@@ -23,7 +23,8 @@ Creating a chunk from its copy sends the same bytes with the same condition as i
 2. Only 512 chunks are acknowledged that way, which bounds a reader that follows a live owner.
 3. A chunk above 512 KiB has no copy, since a bulk load would need twice the bandwidth. The stored end is also the hedge of a copy that fails, or is 100 ms later than its chunk.
 4. Nothing is restored below the stored end. A fenced owner can leave a copy at the key of its successor's fence.
-5. Readers restore too. One that only counted the copy would wait for the takeover, after each crash between the two PUTs.
+5. A successor [claims the copy's key](../bugs/bug-1140-chunk-lost-before-its-stored-end.md#second-fix-claims) before it writes its fence.
+6. Readers restore too. One that only counted the copy would wait for the takeover, after each crash between the two PUTs.
 
 A first version stopped at a chunk that existed, taking it for the sign of a live owner. Another reader may just have restored it, with more lost chunks above. Its probe of the copy also added a round trip to each read
 index from the bucket, and one to a takeover; two tests on simulated time showed that. The probe now runs beside the others, and a successor reads the end's counter while it looks for the end, which saves three round trips.
@@ -35,7 +36,7 @@ so that remedy counts as a loss: the replicas reload, and the plan says why. For
 
 ## The model
 
-`chunk_copy_model_test.go` follows three rows through late PUTs, a reader, a successor and one loss of any set of chunks. Its 1,137,815 states lose and duplicate no row, and each of four rules is needed.
+`chunk_copy_model_test.go` follows three rows through late PUTs, a reader, a successor and one loss of any set of chunks. Its states lose and duplicate no row, and each of seven rules is needed.
 It found [BUG-1140](../bugs/bug-1140-chunk-lost-before-its-stored-end.md), which the stored end had too.
 
 ## Results

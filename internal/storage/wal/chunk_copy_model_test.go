@@ -9,7 +9,8 @@ import (
 
 // The model follows rows, and not positions. An owner writes row n into chunk n. It can pause for ever at any step,
 // and each of its PUTs can arrive at any later time. A reader and a successor look for the end in several steps. The
-// bucket can lose any chunks and the fence once. The successor then writes each unacknowledged row that it lacks.
+// bucket can lose any chunks and the fence once. The successor then writes each unacknowledged row that it lacks, and
+// its claims can be trimmed.
 
 const (
 	copyModelRowCount = 3
@@ -31,6 +32,8 @@ const (
 	searchProbing
 	searchRestoring
 	searchFound
+	searchClaimed
+	searchChecked
 	searchFenced
 	searchActive
 )
@@ -42,15 +45,19 @@ type modelSearch struct {
 }
 
 type copyModelState struct {
-	chunks                               [copyModelKeyCount]modelObject
-	hasCopy, sendsChunk, sendsCopy       [copyModelKeyCount]bool
-	storedEnd, ownerEnd, acknowledgedEnd uint8
-	hasLoss                              bool
-	reader, successor                    modelSearch
+	chunks                                   [copyModelKeyCount]modelObject
+	hasCopy, hasClaim, sendsChunk, sendsCopy [copyModelKeyCount]bool
+	// ownerStoredEnd is the part of storedEnd that the owner has written.
+	storedEnd, ownerStoredEnd, ownerEnd, acknowledgedEnd uint8
+	hasLoss                                              bool
+	reader, successor                                    modelSearch
 }
 
 // copyModel has a field for each rule that a run can omit.
-type copyModel struct{ skipsRestoration, acknowledgesOutOfOrder, ignoresStoredEnd, skipsOverdueCheck bool }
+type copyModel struct {
+	skipsRestoration, acknowledgesOutOfOrder, ignoresStoredEnd, skipsOverdueCheck bool
+	skipsClaim, skipsClaimCheck, skipsStoredEndAfterClaim                         bool
+}
 
 type copyStepFunc func(isEnabled bool, apply func(next *copyModelState))
 
@@ -67,18 +74,19 @@ func (m copyModel) addOwnerSteps(state copyModelState, addStep copyStepFunc) {
 		addStep(isRunning && state.sendsChunk[key] && state.chunks[key] == objectAbsent, func(next *copyModelState) {
 			next.chunks[key] = objectRow
 		})
-		addStep(state.sendsCopy[key], func(next *copyModelState) { next.hasCopy[key] = true })
+		addStep(state.sendsCopy[key] && !state.hasClaim[key], func(next *copyModelState) { next.hasCopy[key] = true })
 	}
 	addStep(state.chunks[end] == objectRow, func(next *copyModelState) { next.ownerEnd++ })
-	addStep(end > state.storedEnd, func(next *copyModelState) { next.storedEnd = end })
+	addStep(end > state.ownerStoredEnd, func(next *copyModelState) {
+		next.storedEnd, next.ownerStoredEnd = max(state.storedEnd, end), end
+	})
 	for key := state.acknowledgedEnd; key < end; key++ {
-		isCovered := key < state.storedEnd || !slices.Contains(state.hasCopy[state.storedEnd:key+1], false)
+		isCovered := key < state.ownerStoredEnd || !slices.Contains(state.hasCopy[state.ownerStoredEnd:key+1], false)
 		isCovered = isCovered || m.acknowledgesOutOfOrder && state.hasCopy[key]
 		// A takeover outlasts a lease, so every chunk that waits is overdue after it.
-		isReplaced := slices.Contains(state.chunks[:key+1], objectFence) && !m.skipsOverdueCheck
-		// The documented limit: a lost chunk is acknowledged between a successor's search and its fence.
-		isRacing := state.hasLoss && state.successor.stage != searchUnstarted && isRunning
-		addStep(isCovered && !isReplaced && !isRacing, func(next *copyModelState) {
+		isReplaced := !isRunning && slices.Contains(state.chunks[:key+1], objectFence) && !m.skipsOverdueCheck
+		isClaimed := slices.Contains(state.hasClaim[state.acknowledgedEnd:key+1], true) && !m.skipsClaimCheck
+		addStep(isCovered && !isReplaced && !isClaimed, func(next *copyModelState) {
 			next.acknowledgedEnd = key + 1
 		})
 	}
@@ -119,8 +127,25 @@ func (m copyModel) addSteps(state copyModelState, addStep copyStepFunc) {
 	m.addSearchSteps(state, func(state *copyModelState) *modelSearch { return &state.successor }, addStep)
 	successor := state.successor
 	addStep(successor.stage == searchFound, func(next *copyModelState) {
+		switch {
+		case m.skipsClaim:
+			next.successor.stage = searchChecked
+		case state.hasCopy[successor.end] && !m.skipsRestoration:
+			next.successor.stage = searchRestoring
+		default:
+			next.hasClaim[successor.end], next.successor.stage = true, searchClaimed
+		}
+	})
+	addStep(successor.stage == searchClaimed, func(next *copyModelState) {
+		next.successor.stage = searchChecked
+		if state.storedEnd > successor.end && !m.skipsStoredEndAfterClaim {
+			next.successor.stage, next.successor.end = searchProbing, state.storedEnd
+		}
+	})
+	addStep(successor.stage == searchActive, func(next *copyModelState) { clear(next.hasClaim[:]) })
+	addStep(successor.stage == searchChecked, func(next *copyModelState) {
 		if state.chunks[successor.end] != objectAbsent {
-			next.successor.end++
+			next.successor.stage = searchProbing
 			return
 		}
 		next.chunks[successor.end], next.successor.stage = objectFence, searchFenced
@@ -128,11 +153,9 @@ func (m copyModel) addSteps(state copyModelState, addStep copyStepFunc) {
 	addStep(successor.stage == searchFenced, func(next *copyModelState) {
 		next.storedEnd, next.successor.stage = max(state.storedEnd, successor.end+1), searchActive
 	})
-	// A loss during a search is as one after it, or it fails the takeover's own checks.
-	isSearching := func(search modelSearch) bool {
-		return search.stage != searchUnstarted && search.stage != searchActive
-	}
-	canLose := !state.hasLoss && !isSearching(successor) && !isSearching(state.reader)
+	// A successor reads its fence again before it becomes active.
+	// A loss during a reader's search is as one after it.
+	canLose := !state.hasLoss && successor.stage != searchFenced && state.reader.stage == searchUnstarted
 	for lostKeys := 1; lostKeys < 1<<(copyModelRowCount+1); lostKeys++ {
 		addStep(canLose, func(next *copyModelState) {
 			next.hasLoss = true
@@ -158,6 +181,17 @@ func (s copyModelState) checkRows() string {
 	return ""
 }
 
+// clearUnusedFields merges the states that differ only in values that no later step or check reads.
+func (s *copyModelState) clearUnusedFields() {
+	s.successor.requiredEnd = 0
+	if s.reader.stage == searchFound && s.reader.end >= s.reader.requiredEnd {
+		s.reader = modelSearch{stage: searchFound}
+	}
+	if s.reader.end >= s.reader.requiredEnd {
+		s.reader.requiredEnd = 0
+	}
+}
+
 func (m copyModel) findViolation() (violation string, stateCount int) {
 	visited := map[copyModelState]bool{{}: true}
 	for queue := []copyModelState{{}}; len(queue) > 0; queue = queue[1:] {
@@ -170,7 +204,8 @@ func (m copyModel) findViolation() (violation string, stateCount int) {
 				return
 			}
 			next := state
-			if apply(&next); !visited[next] {
+			apply(&next)
+			if next.clearUnusedFields(); !visited[next] {
 				visited[next] = true
 				queue = append(queue, next)
 			}
@@ -184,11 +219,14 @@ func TestChunkCopyModelNeedsEachRuleAndLosesNoRow(t *testing.T) {
 		t.Skip("the search has no concurrency")
 	}
 	for model, expected := range map[copyModel]string{
-		{}:                             "",
-		{skipsRestoration: true}:       "a read omits an acknowledged row",
-		{acknowledgesOutOfOrder: true}: "a read omits an acknowledged row",
-		{skipsOverdueCheck: true}:      "an acknowledged row is lost without a gap",
-		{ignoresStoredEnd: true}:       "a row that the successor writes again replaces its fence",
+		{}:                               "",
+		{skipsRestoration: true}:         "a read omits an acknowledged row",
+		{acknowledgesOutOfOrder: true}:   "a read omits an acknowledged row",
+		{skipsOverdueCheck: true}:        "an acknowledged row is lost without a gap",
+		{skipsClaim: true}:               "an acknowledged row is lost without a gap",
+		{skipsClaimCheck: true}:          "an acknowledged row is lost without a gap",
+		{skipsStoredEndAfterClaim: true}: "an acknowledged row is lost without a gap",
+		{ignoresStoredEnd: true}:         "a row that the successor writes again replaces its fence",
 	} {
 		violation, stateCount := model.findViolation()
 		t.Logf("%+v: %d states", model, stateCount)

@@ -201,6 +201,7 @@ func TestOwnerListsAboveItsFence(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
+		c.deleteClaim(2)
 		c.appendNumbers(5)
 		previous.kill()
 		for _, sequence := range []uint64{2, 3, 4} {
@@ -222,6 +223,7 @@ func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
+		c.deleteClaim(2)
 		c.appendNumbers(5)
 		previous.kill()
 		c.replaceObject(formatTestKey(2), nil)

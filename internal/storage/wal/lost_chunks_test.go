@@ -44,7 +44,7 @@ func TestLeaseCountsFromTheFirstPutAttempt(t *testing.T) {
 		owner.etcdDown.Store(true)
 		startedAt := time.Now()
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
-			if request.Method != "PUT" || time.Since(startedAt) < leaseDuration/2 {
+			if request.Method != "PUT" && !isCopyKey(request.Key) || time.Since(startedAt) < leaseDuration/2 {
 				return errInjected
 			}
 			return apply()

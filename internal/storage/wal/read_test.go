@@ -333,7 +333,7 @@ func TestTrimPointIsStoredBeforeAnyDeletionAndNeverDecreases(t *testing.T) {
 			return apply()
 		})
 		require.NoError(c, c.client.Trim(c.ctx, testLog, 5))
-		assert.EqualValues(c, 6, deleteCount.Load(), "three chunks and their copies")
+		assert.EqualValues(c, 7, deleteCount.Load(), "three chunks, their copies and the claim of the fence")
 		c.trimLog(3)
 		trimPoint, err := c.catalog.ReadTrimPoint(c.ctx, testLog)
 		require.NoError(c, err)

@@ -120,20 +120,27 @@ func (t *term) isOverdue(written unacknowledgedChunk) bool {
 	return t.config.Clock()-written.writtenAt >= leaseDuration
 }
 
-// checkOverdueChunks ends the term if a successor has the key of an overdue chunk. The bucket has then lost that
-// chunk before anything showed its existence, as it can while this process is paused.
-func (t *term) checkOverdueChunks(ctx context.Context) error {
-	var sequences []uint64
+// checkUnacknowledgedChunks ends the term if a successor may hide the loss of a chunk below end, which is stored.
+// A claim shows that. An overdue chunk can have a successor whose claim is trimmed, or whose release makes none.
+func (t *term) checkUnacknowledgedChunks(ctx context.Context, end uint64) error {
+	var checks []func(context.Context) (hasSuccessor bool, _ error)
 	t.mutex.Lock()
 	for _, written := range t.unacknowledged {
+		if written.sequence < end && !written.copied.isStored {
+			checks = append(checks, func(ctx context.Context) (bool, error) {
+				return t.bucket.isClaimed(ctx, written.sequence)
+			})
+		}
 		if t.isOverdue(written) {
-			sequences = append(sequences, written.sequence)
+			checks = append(checks, func(ctx context.Context) (bool, error) {
+				return t.hasForeignChunk(ctx, written.sequence)
+			})
 		}
 	}
 	t.mutex.Unlock()
-	return runParallel(ctx, len(sequences), func(ctx context.Context, i int) error {
-		isForeign, err := t.hasForeignChunk(ctx, sequences[i])
-		if isForeign {
+	return runParallel(ctx, len(checks), func(ctx context.Context, i int) error {
+		hasSuccessor, err := runHedged(ctx, hedgeDelay, checks[i], checks[i])
+		if hasSuccessor {
 			t.cancel(errFenced)
 			return errFenced
 		}
@@ -148,7 +155,7 @@ func (t *term) storeEnd(ctx context.Context, writer *catalog.LogEndWriter, end u
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		_, err := runHedged(attemptContext, hedgeDelay, raiseEnd, raiseEnd)
 		if cancel(); err == nil {
-			err = t.checkOverdueChunks(ctx)
+			err = t.checkUnacknowledgedChunks(ctx, end)
 		}
 		if err == nil {
 			t.mutex.Lock()

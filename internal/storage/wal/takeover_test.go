@@ -62,6 +62,7 @@ func TestFenceBelowTheTrimPointDoesNotCount(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
+		c.deleteClaim(2)
 		c.appendValues("2", "3", "4")
 		c.trimLog(4)
 		unblock()
@@ -386,7 +387,7 @@ func TestTakeoverOfALongLogWaitsOnlyForRecentChunks(t *testing.T) {
 		c.assignLog(owner, owner)
 		owner.waitUntilActive()
 		assert.EqualValues(c, chunkCount+2, c.appendValues("x"))
-		assert.Less(c, owner.requestCount.Load()-stalledCount.Load(), int64(recoveryChunkCount+40))
+		assert.Less(c, owner.requestCount.Load()-stalledCount.Load(), int64(recoveryChunkCount+41))
 		assert.EqualValues(c, chunkCount+1-recoveryChunkCount, owner.CollectReports()[0].FirstKnownSequence)
 
 		// A generation 2 reader decodes every record, also those that the owner has not read.

@@ -33,6 +33,7 @@ func TestNoReaderPassesAFenceWhileThePredecessorCanTakeItsKey(t *testing.T) {
 		reports := successor.CollectReports()
 
 		c.replaceObject(formatTestKey(3), nil)
+		c.deleteClaim(3)
 		response, err := previous.Append(c.ctx, makeRequest(3, 3, false))
 		require.NoError(c, err)
 		require.EqualValues(c, 3, response.GetSequence())
