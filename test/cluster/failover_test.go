@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/emulator"
 	"github.com/segue-db/segue/internal/dev/localcluster"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 // A paused process stands for a lost machine: it closes no connection.
@@ -47,4 +48,23 @@ func TestWritesResumeAfterTheLeaderAndALogOwnerFailTogether(t *testing.T) {
 			items.checkRows()
 		})
 	}
+}
+
+func TestStandbyDeposesAKilledLeaderWithoutWaitingForItsLease(t *testing.T) {
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.Generation, config.CoordinatorCount = localcluster.NewGeneration, 2
+	c := startCluster(t, config)
+	leaderID, standbyID := "coordinator-1", "coordinator-2"
+	status, err := c.admin.WaitForStatus(c.ctx, func(status *seguepb.ClusterStatus) bool {
+		return admin.FindNode(status, leaderID).GetReady() && admin.FindNode(status, standbyID).GetReady()
+	})
+	require.NoError(t, err)
+	if admin.FindNode(status, standbyID).GetLeader() {
+		leaderID, standbyID = standbyID, leaderID
+	}
+	c.createCollection("items", 1)
+	require.NoError(t, c.KillNode(c.ctx, leaderID))
+	c.waitForLogText(standbyID, "the leader's process has stopped")
+	c.createCollection("later", 1)
 }

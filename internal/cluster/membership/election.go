@@ -111,6 +111,17 @@ func (c *Client) holdLeadership(ctx context.Context, address string, elected cha
 	}
 }
 
+// DeposeStoppedLeader revokes the lease of the leader at address if isStopped, which starts an election at once.
+// It reads the lease first, so that it deposes no process that has started at that address since.
+func (c *Client) DeposeStoppedLeader(ctx context.Context, address string, isStopped func() bool) {
+	result, _ := c.runOperation(ctx, c.getExpectedID(), clientv3.OpGet(leaderKey))
+	pairs := result.GetResponseRange().GetKvs()
+	if len(pairs) > 0 && string(pairs[0].Value) == address && isStopped() {
+		c.logger.Warn("the leader's process has stopped; revoking its lease", "leader_address", address)
+		c.revokeLease(ctx, clientv3.LeaseID(pairs[0].Lease))
+	}
+}
+
 // findLatestNode returns the last registration with address, or nil if there is none or etcd does not answer.
 func (c *Client) findLatestNode(ctx context.Context, address string) *seguepb.NodeRegistration {
 	nodes, _ := c.ListNodesInRegistrationOrder(ctx)

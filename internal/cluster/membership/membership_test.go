@@ -182,6 +182,30 @@ func TestAStandbyIsElectedOnlyAfterTheLeaderResigns(t *testing.T) {
 	require.Eventually(t, func() bool { return observer.leader.Load() == "second" }, waitTimeout, pollInterval)
 }
 
+func TestOnlyTheStoppedLeaderIsDeposed(t *testing.T) {
+	t.Parallel()
+	client := newClient(t, emulatortest.StartEtcd(t))
+	leader := receiveValue(t, startCampaign(t, client, "first"))
+	standby := startCampaign(t, client, "second")
+	client.DeposeStoppedLeader(t.Context(), "second", func() bool { return true })
+	client.DeposeStoppedLeader(t.Context(), "first", func() bool { return false })
+	require.Never(t, func() bool { return len(standby) > 0 }, 3*retryDelay, pollInterval)
+
+	// The lease that is revoked is that from before the probe.
+	var successor wonTerm
+	client.DeposeStoppedLeader(t.Context(), "first", func() bool {
+		leader.resign()
+		successor = receiveValue(t, standby)
+		return true
+	})
+	third := startCampaign(t, client, "third")
+	require.Never(t, func() bool { return len(third) > 0 }, 3*retryDelay, pollInterval)
+
+	client.DeposeStoppedLeader(t.Context(), "second", func() bool { return true })
+	require.NoError(t, receiveValue(t, third).ctx.Err())
+	receiveValue(t, successor.ctx.Done())
+}
+
 func TestATermOutlastsTheLossOfEtcdAndEndsWhenAnotherLeaderIsSeen(t *testing.T) {
 	t.Parallel()
 	etcd := emulatortest.StartEtcd(t)

@@ -352,7 +352,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 	coordinatorSession := &session{
 		env: p.env, components: components, gateChecked: &p.gateChecked, leaderChanges: p.leaderChanges,
 		drainChanges: p.drainChanges, getRequestCounts: p.store.GetRequestCounts, resolveDuplicate: p.resolveDuplicate,
-		bucketHealth: &p.bucketHealth,
+		bucketHealth: &p.bucketHealth, handleBrokenStream: p.deposeCrashedLeader,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
 	background.Go(func() { p.followPeersWithoutEtcd(ctx) })

@@ -45,7 +45,10 @@ func TestNoFenceHidesAnAcknowledgedChunkThatIsLostDuringTheTakeover(t *testing.T
 			for requestIndex := range maxRequestCount {
 				name := fmt.Sprintf("bytes=%d,late=%t,request=%d", len(value), isEvidenceLate, requestIndex)
 				t.Run(name, func(t *testing.T) {
-					runCluster(t, func(c *testCluster) { c.loseChunkDuringTakeover(value, requestIndex, isEvidenceLate) })
+					runCluster(
+						t,
+						func(c *testCluster) { c.loseChunkDuringTakeover(value, requestIndex, isEvidenceLate) },
+					)
 				})
 			}
 		}
