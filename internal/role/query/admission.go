@@ -108,11 +108,18 @@ func (r *read) isLight() bool {
 
 // hasAppliedReadIndexes reports whether every replica has applied a read index that the proxy has supplied.
 func (r *read) hasAppliedReadIndexes() bool {
-	ends := r.request.GetReadIndexes()
-	return len(ends) > 0 && !slices.ContainsFunc(r.replicas, func(held *replica) bool {
-		log := int(held.selector.Log)
-		return log >= len(ends) || ends[log] == 0 || held.shard.GetEndSequence() < ends[log]
+	return len(r.request.GetReadIndexes()) > 0 && !slices.ContainsFunc(r.replicas, func(held *replica) bool {
+		end := r.getSuppliedReadIndex(held.selector.Log)
+		return end == 0 || held.shard.GetEndSequence() < end
 	})
+}
+
+// getSuppliedReadIndex returns 0 if the proxy has none for log.
+func (r *read) getSuppliedReadIndex(log uint32) uint64 {
+	if ends := r.request.GetReadIndexes(); int(log) < len(ends) {
+		return ends[log]
+	}
+	return 0
 }
 
 func (c *component) startStrongRead(r *read) (isRefused bool) {
@@ -142,7 +149,10 @@ func (c *component) waitForReadIndexes(r *read) error {
 	ends := map[uint32]uint64{}
 	for _, held := range r.replicas {
 		log := held.selector.Log
-		if ends[log] == 0 {
+		if end := r.getSuppliedReadIndex(log); end != 0 {
+			c.env.Log.AnnounceEnd(log, end)
+			ends[log] = end
+		} else if ends[log] == 0 {
 			end, err := c.env.Log.ReadIndex(ctx, log)
 			if err != nil {
 				return err

@@ -235,7 +235,7 @@ func (f *fixture) requireRefusal(expectedError string) {
 	require.Contains(f.t, report.GetReplicas()[0].GetError(), expectedError)
 }
 
-func TestStrongReadSkipsItsReadIndexOnlyIfItHasAppliedThatOfTheProxy(t *testing.T) {
+func TestStrongReadAppliesTheReadIndexThatTheProxySuppliesForItsLog(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
 		appliedEnd := f.logEnd
@@ -244,6 +244,16 @@ func TestStrongReadSkipsItsReadIndexOnlyIfItHasAppliedThatOfTheProxy(t *testing.
 		require.EqualValues(t, 1, f.countRows(true, f.logEnd).GetCount())
 		f.appendChunk(recordv1.Codec{})
 		require.EqualValues(t, 2, f.countRows(true, 0, appliedEnd).GetCount(), "the read index of another log")
+	})
+}
+
+func TestStrongReadWaitsOnlyForTheReadIndexOfTheProxy(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		f.appendChunk(recordv1.Codec{})
+		suppliedEnd := f.logEnd
+		f.appendChunk(recordv1.Codec{})
+		require.EqualValues(t, 1, f.countRows(true, suppliedEnd).GetCount())
 	})
 }
 

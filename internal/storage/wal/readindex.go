@@ -43,6 +43,9 @@ func (c *Client) ReadIndex(ctx context.Context, log uint32) (end uint64, err err
 	return state.readIndexRequests.getResult(ctx)
 }
 
+// AnnounceEnd takes a read index that another process has received, so that Follow reads the chunks below it.
+func (c *Client) AnnounceEnd(log uint32, end uint64) { c.getLog(log).feed.announceEnd(end) }
+
 // IsFresh reports whether a replica that has applied the log up to appliedEnd has applied a read
 // index that was requested less than MaxStaleness ago. It does not block. Read indexes are
 // requested in the background while a Follow of the log runs.
