@@ -32,7 +32,7 @@ def delete_last_chunks(cluster: LocalCluster, chunk_count: int) -> None:
 
 
 def wait_for_repair_plan(cluster: LocalCluster) -> str:
-    command = [BIN_DIRECTORY / "seguectl", "repair", "--dir", cluster.directory]
+    command = [str(BIN_DIRECTORY / "seguectl"), "repair", f"--dir={cluster.directory}"]
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         result = subprocess.run(command, capture_output=True, text=True, check=False)
