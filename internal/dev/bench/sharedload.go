@@ -36,7 +36,7 @@ func (s *Scenario) newCollectionName(index int) string {
 	if s.hasSharedLoad() {
 		return fmt.Sprintf("bench_%s_%dx%d_%d_%d", s.Workload, s.RowCount, s.Dimension, s.Seed, index)
 	}
-	return fmt.Sprintf("bench_%d_%d", time.Now().UnixMilli(), index)
+	return fmt.Sprintf("bench_%d_%d", time.Now().UnixNano(), index)
 }
 
 func (r *run) loadPart(ctx context.Context) error {
