@@ -140,7 +140,7 @@ var defects = []defect{
 	},
 	{
 		name: "strong-read-ignores-read-index-of-proxy", path: "internal/role/query/admission.go",
-		original:      "held.shard.GetEndSequence() < ends[log]",
+		original:      "held.shard.GetEndSequence() < end",
 		replacement:   "held.shard.GetEndSequence() == 0",
 		expectedRules: lostWriteRules,
 		faults:        []string{"isolation"}, faultRoles: []string{"query"},
