@@ -18,7 +18,18 @@ With pymilvus's `LocalBulkWriter`, 20 rows with scalars, JSON and dynamic keys i
 CSV and NumPy did so from S3 too. With `--create`, a JSON column of the writer's Parquet and NumPy files becomes `VarChar`, because they store it as a string.
 
 Of 71 variants of one CSV file, none crashed or lost a value. Currency signs, thousands separators and `NaN` make a new column `VarChar`, as the
-notice of the creation shows. Line ends of CR alone are refused.
+notice of the creation shows. Line ends of CR alone were refused.
+
+A later run of 245 variants of a CSV, a TSV, a JSON Lines and a JSON file led to these rules:
+
+| Input | Before | Now |
+| --- | --- | --- |
+| The key's header is `ID` | The rows were numbered, so a second import of a changed file matched no row. | It is the key. |
+| One `NaN`, `NA` or `NULL` among numbers | The column became `VarChar`, and no range filter matched. | Null. A column of only such markers stays text, since `NA` is also Namibia. |
+| CSV with line ends of CR alone | An error about quotes | Read. The first line end outside of quotes decides. |
+| An object without an ETag | Every range was retried. | A matching `Content-Range` proves the response too. |
+
+Another separator, a title row and `NaN` in JSON remain errors that name the cause.
 
 ## The resulting rules
 

@@ -52,7 +52,11 @@ func newCSVSource(file inputFile, size int64, delimiter rune, options *ImportOpt
 	if err != nil {
 		return nil, err
 	}
-	s := &csvSource{options: options, text: text, reader: csv.NewReader(text)}
+	lines, err := normalizeLineEnds(text)
+	if err != nil {
+		return nil, err
+	}
+	s := &csvSource{options: options, text: text, reader: csv.NewReader(lines)}
 	s.reader.Comma = delimiter
 	if err := s.readRow(); err != nil || s.next.cells == nil {
 		return s, explainHeaderError(err)
@@ -134,16 +138,27 @@ func (s *csvSource) checkRow() error {
 			return &RowError{
 				s.next.number,
 				fmt.Errorf("column %d has a value and no header, as a pandas index does; pass "+
-					"--ignore %s%[1]d or --rename %[2]s%[1]d=FIELD", index+1, unnamedColumnPrefix),
+					"--ignore %s%[1]d or --rename %[2]s%[1]d=FIELD, or remove any line above the header", index+1, unnamedColumnPrefix),
 			}
 		}
 	}
 	return nil
 }
 
-// inferCellType returns the narrowest type that holds the value of a cell, or DataType_None for an empty one.
+// missingValueMarkers are what NumPy, Spark, R, spreadsheets and databases write for a missing value.
+var missingValueMarkers = []string{"NaN", "nan", "NA", "N/A", "n/a", "#N/A", "NULL", `\N`}
+
+// trimCell returns the text of a cell that is not a string, which is empty for a missing value.
+func trimCell(cell string) string {
+	if cell = strings.TrimSpace(cell); slices.Contains(missingValueMarkers, cell) {
+		return ""
+	}
+	return cell
+}
+
+// inferCellType returns the narrowest type that holds the value of a cell, or DataType_None for a missing one.
 func inferCellType(cell string) schemapb.DataType {
-	switch cell = strings.TrimSpace(cell); {
+	switch cell = trimCell(cell); {
 	case cell == "":
 		return schemapb.DataType_None
 	case strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false"):
@@ -170,6 +185,16 @@ type csvColumnType struct {
 	dataType schemapb.DataType
 	// hasLongInteger is set if a Double might round an integer of the column.
 	hasLongInteger bool
+	// hasText is set if a cell is not blank.
+	hasText bool
+}
+
+// getDataType returns VarChar for a column that has only missingValueMarkers, since NA is also a country code.
+func (t *csvColumnType) getDataType() schemapb.DataType {
+	if t.dataType == schemapb.DataType_None && t.hasText {
+		return schemapb.DataType_VarChar
+	}
+	return t.dataType
 }
 
 func (t *csvColumnType) addCell(cell string) {
@@ -177,6 +202,7 @@ func (t *csvColumnType) addCell(cell string) {
 		return
 	}
 	cellType := inferCellType(cell)
+	t.hasText = t.hasText || strings.TrimSpace(cell) != ""
 	t.hasLongInteger = t.hasLongInteger || cellType == schemapb.DataType_Int64 && len(cell) > maxDoubleDigits
 	isNumber := func(dataType schemapb.DataType) bool {
 		return dataType == schemapb.DataType_Int64 || dataType == schemapb.DataType_Double
@@ -214,8 +240,8 @@ func (s *csvSource) inferTypes(checkCanceled func() error) error {
 func (o *ImportOptions) applyCSVTypes(columns []inputColumn) {
 	for index, described := range columns {
 		if inferred := o.csvTypes[described.name]; inferred != nil && fieldNamePattern.MatchString(described.name) {
-			columns[index].dataType = inferred.dataType
-			if described.name == cmp.Or(o.KeyField, defaultKeyName) && inferred.dataType != schemapb.DataType_Int64 &&
+			columns[index].dataType = inferred.getDataType()
+			if described.name == o.chooseKeyName(columns) && inferred.dataType != schemapb.DataType_Int64 &&
 				inferred.dataType != schemapb.DataType_Double {
 				columns[index].dataType = schemapb.DataType_VarChar
 			}
@@ -277,11 +303,11 @@ func (s *csvSource) appendCell(builder *rowBuilder, name, cell string) error {
 	if err != nil {
 		return err
 	}
-	cellType := s.options.csvTypes[name].dataType
+	cellType := s.options.csvTypes[name].getDataType()
 	isString := output == nil && cellType == schemapb.DataType_VarChar ||
 		output != nil && output.field.GetType() == schema.TypeString
 	if !isString {
-		cell = strings.TrimSpace(cell)
+		cell = trimCell(cell)
 	}
 	switch {
 	case cell == "" && (output == nil || !isString || output.field.GetNullable() || output.field.DefaultValue != nil ||

@@ -169,7 +169,7 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 		return nil, err
 	}
 	key := &schemapb.FieldSchema{
-		Name:         cmp.Or(options.KeyField, defaultKeyName),
+		Name:         options.chooseKeyName(columns),
 		DataType:     schemapb.DataType_Int64,
 		IsPrimaryKey: true,
 	}
@@ -206,6 +206,17 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 	}
 	result.Schema, err = protojson.Marshal(inferred)
 	return result, err
+}
+
+// chooseKeyName returns the primary key of an inferred collection. Without a flag, the column id may have any case.
+func (o *ImportOptions) chooseKeyName(columns []inputColumn) string {
+	isExact := func(input inputColumn) bool { return input.name == defaultKeyName }
+	isSimilar := func(input inputColumn) bool { return strings.EqualFold(input.name, defaultKeyName) }
+	index := slices.IndexFunc(columns, isSimilar)
+	if o.KeyField != "" || o.FirstKey != nil || index < 0 || slices.ContainsFunc(columns, isExact) {
+		return cmp.Or(o.KeyField, defaultKeyName)
+	}
+	return columns[index].name
 }
 
 func isVectorName(name string) bool {

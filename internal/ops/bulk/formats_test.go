@@ -55,6 +55,7 @@ func TestEachTextFormatGivesTheSameRows(t *testing.T) {
 	csvText := "id,vector\r\n1,\"[1, 2.5]\"\r\n\r\n2,\"[-3.0,4e0]\"\r\n,\r\n"
 	for name, text := range map[string]string{
 		"rows.csv":      csvText,
+		"macintosh.csv": strings.ReplaceAll(csvText, "\n", ""),
 		"marked.csv":    "\ufeff" + csvText,
 		"rows.CSV.gz":   compressText(t, csvText),
 		"rows.tsv":      "id\tvector\n1\t[ 1.   2.5]\n2\t{-3,4}",
@@ -80,6 +81,27 @@ func TestCSVColumnHasOneTypeInAllFiles(t *testing.T) {
 	require.Equal(t,
 		`{"id":1,"vector":[1.0],"zip":"10115","price":3.0,"is_new":true,"tags":["a"],"serial":"9007199254740993"}`+"\n"+
 			`{"id":2,"vector":[2.0],"zip":"01067","price":2.5,"serial":"0.5"}`+"\n", service.exportText(t))
+}
+
+func TestMarkerIsMissingValueUnlessCSVColumnHasOnlyText(t *testing.T) {
+	service := &memoryService{}
+	require.NoError(t, service.importFile(t,
+		writeInput(t, "rows.csv", "id,vector,price,stock,name,country\n1,[1],NaN,7,nan,NA\n2,[2],2.5,NA,bread,NA\n")))
+	require.Equal(t, `{"id":1,"vector":[1.0],"stock":7,"name":"nan","country":"NA"}`+"\n"+
+		`{"id":2,"vector":[2.0],"price":2.5,"name":"bread","country":"NA"}`+"\n", service.exportText(t))
+}
+
+func TestColumnIDIsThePrimaryKeyInAnyCase(t *testing.T) {
+	for _, test := range []struct{ name, text, expected string }{
+		{"rows.csv", "ID,vector\n7,[1]\n7,[2]\n", `{"ID":7,"vector":[2.0]}`},
+		{"rows.csv", "Id,vector\ntrue,[1]\n", `{"Id":"true","vector":[1.0]}`},
+		{"rows.csv", "ID,id,vector\n7,8,[1]\n", `{"id":8,"ID":7,"vector":[1.0]}`},
+		{"rows.jsonl", `{"ID":"a","vector":[1]}`, `{"ID":"a","vector":[1.0]}`},
+	} {
+		service := &memoryService{}
+		require.NoError(t, service.importFile(t, writeInput(t, test.name, test.text)))
+		require.Equal(t, test.expected+"\n", service.exportText(t))
+	}
 }
 
 func TestListIsPreferredToTextThatResemblesVector(t *testing.T) {

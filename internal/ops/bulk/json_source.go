@@ -76,7 +76,7 @@ func newJSONSource(file inputFile, size int64, definitionPath string, options *I
 			continue
 		}
 		described := inputColumn{name: name}
-		if value.Type == gjson.String && name == cmp.Or(options.KeyField, defaultKeyName) {
+		if value.Type == gjson.String && strings.EqualFold(name, cmp.Or(options.KeyField, defaultKeyName)) {
 			described.dataType = schemapb.DataType_VarChar
 		}
 		if elements := value.Array(); value.IsArray() &&

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 
@@ -23,7 +24,12 @@ func requireField(name string, value *string) error {
 
 // checkObjectRange requires the bytes from offset: byteCount of them, or all up to the object's end.
 func checkObjectRange(output *s3.GetObjectOutput, offset, byteCount int64) error {
-	if err := requireField("ETag", output.ETag); err != nil {
+	// A gateway's page has no Content-Range either. Some stores have no ETag for a file that another program has stored.
+	if err := requireField(
+		"ETag",
+		output.ETag,
+	); err != nil &&
+		(output.ContentRange == nil || byteCount == math.MaxInt64) {
 		return err
 	}
 	if output.ContentLength == nil {

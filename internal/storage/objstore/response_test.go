@@ -99,6 +99,18 @@ func TestRangeReadReturnsFewerBytesOnlyAtTheEndOfTheObject(t *testing.T) {
 	}
 }
 
+func TestRangeNeedsNoETagIfItHasContentRange(t *testing.T) {
+	store := startMockS3(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Range", "bytes 0-3/4")
+		fmt.Fprint(response, "0123")
+	})
+	byteCount, err := store.GetRange(t.Context(), "key", 0, make([]byte, 5))
+	require.NoError(t, err)
+	require.Equal(t, 4, byteCount)
+	_, _, err = store.Get(t.Context(), "key")
+	requireTransientError(t, err, "a conditional write needs the ETag of Get")
+}
+
 func TestGetFailsOnAPartOfTheObject(t *testing.T) {
 	for name, value := range map[string]string{
 		"Content-Range": "bytes 0-3/100", "Content-Length": "100", "Transfer-Encoding": "identity",
