@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -190,18 +191,60 @@ func (s *Server) findPutOfEarlierSchema(
 	return err
 }
 
-// findRebuiltPut fails for a resend whose first attempt had the values of a recently added field as dynamic keys. An SDK
-// builds such a resend if another thread has reloaded the schema.
-func findRebuiltPut(ctx context.Context, backend ResendBackend, request *WriteRequest, fingerprint string) error {
-	collection := request.Collection
-	if getSchema(collection).GetEpoch() == 0 || schema.FindDynamicField(getSchema(collection)) == nil {
+// RunRowPut calls put, which decodes JSON rows for the schema that its Server describes. If a dynamic key has become a
+// field since the first attempt of a keyed call, the rows are invalid or have another request ID. RunRowPut then returns
+// the result of that attempt.
+func (s *Server) RunRowPut(
+	ctx context.Context, name string, put func(*Server) (*milvuspb.MutationResult, error),
+) (*milvuspb.MutationResult, error) {
+	result, refusal := put(s)
+	backend, canFindWrites := s.backend.(ResendBackend)
+	if !canFindWrites || !errors.Is(refusal, ErrInvalid) {
+		return result, refusal
+	}
+	collection, err := backend.FindCachedCollection(ctx, name)
+	if err != nil || findIdempotencyKey(ctx, collection) == "" {
+		return nil, cmp.Or(err, refusal)
+	}
+	for _, field := range listRecentlyMaskingFields(getSchema(collection)) {
+		lookup := &lookupBackend{
+			ResendBackend: backend, target: removeFieldsFrom(collection, field), acknowledgesResend: true,
+		}
+		switch result, err := put(NewServer(lookup)); {
+		case errors.Is(err, ErrOutcomeUnknown):
+			return nil, NewError(
+				ErrOutcomeUnknown,
+				"this call wrote nothing, because an earlier attempt may have written "+
+					"some of its rows before field %q was added; read the rows, and send them with a new key",
+				field.GetName(),
+			)
+		case !errors.Is(err, ErrWriteNotFound) && !errors.Is(err, ErrInvalid):
+			return result, err
+		}
+	}
+	return nil, refusal
+}
+
+// listRecentlyMaskingFields returns, the newest first, the added fields that can have been dynamic keys in the first
+// attempt of a resend.
+func listRecentlyMaskingFields(collectionSchema *seguepb.Schema) (fields []*seguepb.Field) {
+	if collectionSchema.GetEpoch() == 0 || schema.FindDynamicField(collectionSchema) == nil {
 		return nil
 	}
-	hasValues := false
-	for _, field := range slices.Backward(listAddedFields(getSchema(collection))) {
+	for _, field := range slices.Backward(listAddedFields(collectionSchema)) {
 		if time.Since(time.UnixMilli(field.GetAddedUnixMs())) > contentHashPeriod {
 			break
 		}
+		fields = append(fields, field)
+	}
+	return fields
+}
+
+// findRebuiltPut fails for a resend whose first attempt had the values of a recently added field as dynamic keys. An SDK
+// builds such a resend if another thread has reloaded the schema.
+func findRebuiltPut(ctx context.Context, backend ResendBackend, request *WriteRequest, fingerprint string) error {
+	collection, hasValues := request.Collection, false
+	for _, field := range listRecentlyMaskingFields(getSchema(collection)) {
 		values := request.Rows.Find(field.GetId())
 		if hasValues = hasValues ||
 			values != nil && (request.MergeRows != nil || !isPadding(field, values)); !hasValues {

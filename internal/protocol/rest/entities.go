@@ -347,11 +347,20 @@ func (*writeParameters) acceptData() {}
 const maxSchemaAttempts = 5
 
 // writeFunc sends decoded rows as an insert or an upsert.
-type writeFunc func(context.Context, *milvuspb.InsertRequest) (*milvuspb.MutationResult, error)
+type writeFunc func(*milvusapi.Server, context.Context, *milvuspb.InsertRequest) (*milvuspb.MutationResult, error)
 
-// writeRows decodes the rows for the schema of the named collection, and repeats write if the name has moved since.
 func (c *call) writeRows(
 	ctx context.Context, parameters *writeParameters, write writeFunc,
+) (*milvuspb.MutationResult, error) {
+	put := func(server *milvusapi.Server) (*milvuspb.MutationResult, error) {
+		return c.decodeAndWrite(ctx, server, parameters, write)
+	}
+	return c.server.RunRowPut(ctx, parameters.CollectionName, put)
+}
+
+// decodeAndWrite decodes the rows for the schema of the named collection, and repeats write if the name has moved since.
+func (c *call) decodeAndWrite(
+	ctx context.Context, server *milvusapi.Server, parameters *writeParameters, write writeFunc,
 ) (*milvuspb.MutationResult, error) {
 	request := &milvuspb.InsertRequest{
 		CollectionName: parameters.CollectionName,
@@ -359,7 +368,7 @@ func (c *call) writeRows(
 	}
 	var decodedSchema *schemapb.CollectionSchema
 	for attemptCount := 1; ; attemptCount++ {
-		description, err := c.server.DescribeCollection(
+		description, err := server.DescribeCollection(
 			ctx,
 			&milvuspb.DescribeCollectionRequest{CollectionName: parameters.CollectionName},
 		)
@@ -379,7 +388,7 @@ func (c *call) writeRows(
 			request.FieldsData, request.NumRows, decodedSchema = columns, uint32(rowCount), rowSchema
 		}
 		request.SchemaTimestamp = description.GetUpdateTimestamp()
-		result, err := write(ctx, request)
+		result, err := write(server, ctx, request)
 		if !errors.Is(err, milvusapi.ErrSchemaMismatch) {
 			c.writeResultBytes = proto.Size(result)
 			return result, err
@@ -394,13 +403,15 @@ func (c *call) insertRows(ctx context.Context, parameters *writeParameters) (mem
 	if parameters.PartialUpdate {
 		return nil, newInvalidError("partialUpdate is true, which only an upsert accepts")
 	}
-	result, err := c.writeRows(ctx, parameters, c.server.Insert)
+	result, err := c.writeRows(ctx, parameters, (*milvusapi.Server).Insert)
 	return newMutationWriter("insert", result), err
 }
 
 func (c *call) upsertRows(ctx context.Context, parameters *writeParameters) (memberWriter, error) {
-	sendUpsert := func(ctx context.Context, request *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
-		return c.server.Upsert(ctx, &milvuspb.UpsertRequest{
+	sendUpsert := func(
+		server *milvusapi.Server, ctx context.Context, request *milvuspb.InsertRequest,
+	) (*milvuspb.MutationResult, error) {
+		return server.Upsert(ctx, &milvuspb.UpsertRequest{
 			CollectionName: request.CollectionName, PartitionName: request.PartitionName,
 			FieldsData: request.FieldsData, NumRows: request.NumRows, SchemaTimestamp: request.SchemaTimestamp,
 			PartialUpdate: parameters.PartialUpdate,

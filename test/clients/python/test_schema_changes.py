@@ -21,7 +21,7 @@ from pymilvus import (
     MilvusException,
     RRFRanker,
 )
-from test_rest import Collection
+from test_rest import Collection, run_curl
 from test_retries import connect_through
 
 STRONG: dict[str, Any] = {"consistency_level": "Strong"}
@@ -364,6 +364,32 @@ def test_keyed_resend_across_changes_does_not_undo_a_later_write(
     client.upsert(name, make_rows([1]), client_request_id="first")
     client.upsert(name, make_rows([2]), partition_name="us", client_request_id="second")
     assert query_keys(client, name, "price == 2", partition_names=[DEFAULT]) == [1, 2]
+
+
+@pytest.mark.parametrize("score", [3, "not a number"])
+@pytest.mark.parametrize("verb", ["insert", "upsert", "partial upsert"])
+def test_keyed_rest_resend_succeeds_after_its_dynamic_key_became_a_field(
+    cluster: LocalCluster, client: MilvusClient, name: str, verb: str, score: Any
+) -> None:
+    def send_rows(rows: list[Row], key: str) -> Any:
+        body = {"collectionName": name, "data": rows, "partialUpdate": "partial" in verb}
+        header = ("--header", f"idempotency-key: {key}")
+        return run_curl(cluster.get_uri(), f"entities/{verb[-6:]}", body, *header)
+
+    create_items(client, name, auto_id=verb == "insert")
+    rows = make_rows(range(8), score=score)
+    if verb == "insert":
+        rows = [{"vector": row["vector"], "price": 1, "score": score} for row in rows]
+    first_response = send_rows(rows, "first")
+    keys = first_response["data"][f"{verb[-6:]}Ids"]
+    for field_name in ("tier", "score", "weight"):
+        add_field(client, name, field_name)
+    client.delete(name, ids=keys[:1])
+    assert send_rows(rows, "first") == first_response
+    assert query_keys(client, name) == sorted(keys[1:])
+    other_rows = [row | {"score": 4} for row in rows]
+    assert "use a new key" in send_rows(other_rows, "first")["message"]
+    assert (send_rows(rows, "second")["code"] == 0) == (score == 3)
 
 
 @pytest.mark.parametrize("partition", [DEFAULT, "us"])
