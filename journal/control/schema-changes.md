@@ -53,7 +53,7 @@ One query node and one proxy, 128 dimensions, a store without latency, and a bus
 
 ## Limits
 
-- A leader whose clock is ahead by more than the TTL when that is first set, or for ten times its error, removes live rows. Write times come from the proxies' clocks.
+- Live rows are removed if the clocks of both the leader and the calling proxy are ahead when a TTL is set again. While only the leader's is ahead, a row can be removed up to a tenth of the TTL early.
 - An unkeyed delete by key that names `_default` gets another ID if it is resent across the creation of the first partition.
 - `AlterCollectionSchema` answers `UNIMPLEMENTED`, on which pymilvus 3 calls `AddCollectionField`.
 
@@ -70,3 +70,16 @@ by filter was identified by its compiled filter:
 
 The author had seen the second case, and taken it for a harmless change of an ID. The tester also found that a TTL which is dropped and set again, after a fast clock was corrected, moved the expiry clock below the cutoff.
 Every new row then vanished at once. That clock now never goes back.
+
+## Two later fixes
+
+**A TTL that was set again** started the expiry clock at the leader's time, so a clock that was an hour ahead removed an hour of live rows. The proxy now sends its time, as metadata, because the request's hash identifies a resend.
+The expiry clock starts at the earlier reading, and rows without a write time get the later one.
+
+| Rejected | Reason |
+| --- | --- |
+| Keep the expiry clock running without a TTL | A record swap for ever, and a restored snapshot would lag for ten times its age. |
+| Remove nothing until one whole TTL of monotonic time has passed | It trusts no clock, but rows that reads had omitted would return if the TTL were dropped meanwhile. |
+
+**A keyed REST write** whose dynamic key had become a field was refused as other content, or as invalid if the types differed, although it was applied. Before it returns such an error, the proxy now decodes the rows
+for the schema before each recently added field, and looks for that request ID. Hashing the JSON text instead would have changed the IDs between releases.

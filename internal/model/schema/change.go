@@ -77,8 +77,9 @@ func ListDefinedFields(schema *seguepb.Schema) (fields []*seguepb.Field) {
 	return fields
 }
 
-// ApplyChange changes record at the Unix time nowMs. It leaves a record that has the change as it is.
-func ApplyChange(record *seguepb.CollectionRecord, change *seguepb.SchemaChange, nowMs int64) error {
+// ApplyChange leaves a record that has the change as it is. readingsMs is that of SetTTL, with the local clock first.
+func ApplyChange(record *seguepb.CollectionRecord, change *seguepb.SchemaChange, readingsMs ...int64) error {
+	nowMs := readingsMs[0]
 	switch typed := change.GetChange().(type) {
 	case *seguepb.SchemaChange_AddedField:
 		return addField(record.GetSchema(), proto.CloneOf(typed.AddedField), max(nowMs, record.GetCreatedUnixMs()+1))
@@ -87,7 +88,7 @@ func ApplyChange(record *seguepb.CollectionRecord, change *seguepb.SchemaChange,
 	case *seguepb.SchemaChange_DroppedPartition:
 		dropPartition(record, typed.DroppedPartition)
 	case *seguepb.SchemaChange_TtlSeconds:
-		return SetTTL(record, typed.TtlSeconds, nowMs)
+		return SetTTL(record, typed.TtlSeconds, readingsMs...)
 	}
 	return nil
 }

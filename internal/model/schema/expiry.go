@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -42,24 +43,24 @@ func raiseCutoff(record *seguepb.CollectionRecord, timeMs int64) {
 	}
 }
 
-// SetTTL changes the TTL at the Unix time nowMs. The rows that have expired by then stay removed, unless the expiry
-// clock is more than two intervals behind.
-func SetTTL(record *seguepb.CollectionRecord, ttlSeconds, nowMs int64) error {
-	schema := record.GetSchema()
+// SetTTL changes the TTL at a Unix time of which readingsMs has one reading for each available clock. One wrong clock of
+// two removes no live row. The rows that have expired stay removed, unless the expiry clock is over two intervals behind.
+func SetTTL(record *seguepb.CollectionRecord, ttlSeconds int64, readingsMs ...int64) error {
+	schema, earliestMs, latestMs := record.GetSchema(), slices.Min(readingsMs), slices.Max(readingsMs)
 	switch {
 	case ttlSeconds < 0 || ttlSeconds > MaxTTLSeconds:
 		return fmt.Errorf("the TTL is %d seconds, outside [0, %d]", ttlSeconds, int64(MaxTTLSeconds))
 	case ttlSeconds == schema.GetTtlSeconds():
 		return nil
 	case schema.GetTtlSeconds() == 0:
-		ensureHiddenField(schema, WriteTimeField, nowMs, nowMs)
+		ensureHiddenField(schema, WriteTimeField, latestMs, readingsMs[0])
 		// A write is not older than the clock, which therefore must stay above the cutoff.
 		removal := ensureRowRemoval(record)
-		removal.ClockUnixMs = max(removal.GetClockUnixMs(), removal.GetCutoffUnixMs(), nowMs)
+		removal.ClockUnixMs = max(removal.GetClockUnixMs(), removal.GetCutoffUnixMs(), earliestMs)
 	default:
 		raiseCutoff(
 			record,
-			min(nowMs, record.GetRowRemoval().GetClockUnixMs()+2*GetExpiryInterval(schema).Milliseconds()),
+			min(earliestMs, record.GetRowRemoval().GetClockUnixMs()+2*GetExpiryInterval(schema).Milliseconds()),
 		)
 	}
 	schema.TtlSeconds = ttlSeconds

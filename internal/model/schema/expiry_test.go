@@ -64,3 +64,19 @@ func TestNewTTLAfterACorrectedClockRemovesNoNewRow(t *testing.T) {
 	require.NoError(t, SetTTL(record, expiryTTLSeconds, correctedMs))
 	require.False(t, isRemovedAt(record, max(correctedMs, record.GetRowRemoval().GetClockUnixMs())))
 }
+
+func TestOneWrongClockOfTwoRemovesAndHidesNoLiveRow(t *testing.T) {
+	const dayMs = 86_400_000
+	for _, wrongMs := range []int64{expiryStartMs - dayMs, expiryStartMs + dayMs} {
+		for _, readingsMs := range [][]int64{{wrongMs, expiryStartMs}, {expiryStartMs, wrongMs}} {
+			record := &seguepb.CollectionRecord{Schema: &seguepb.Schema{}}
+			for _, ttlSeconds := range []int64{expiryTTLSeconds, 0, expiryTTLSeconds, 1, expiryTTLSeconds} {
+				require.NoError(t, SetTTL(record, ttlSeconds, readingsMs...))
+				AdvanceExpiry(record, readingsMs[0], 0)
+			}
+			require.False(t, isRemovedAt(record, expiryStartMs), readingsMs)
+			defaultWriteTime := FindHiddenField(record.GetSchema(), WriteTimeField).GetDefaultValue()
+			require.Equal(t, EncodeInt64(max(wrongMs, expiryStartMs)), defaultWriteTime)
+		}
+	}
+}

@@ -3,12 +3,14 @@ package coordinator
 import (
 	"context"
 	"maps"
+	"strconv"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
 // A schema changes in the record, then its epoch rises in the directory, and then a barrier makes each log refuse the
@@ -16,13 +18,24 @@ import (
 
 const expiryCheckInterval = time.Second
 
+// readClocks returns the Unix milliseconds of the leader, and those of the calling proxy if it has sent them.
+func readClocks(ctx context.Context) []int64 {
+	readingsMs := []int64{time.Now().UnixMilli()}
+	if proxyMs, err := strconv.ParseInt(precondition.GetValue(ctx, precondition.ProxyTimeKey), 10, 64); err == nil {
+		readingsMs = append(readingsMs, proxyMs)
+	}
+	return readingsMs
+}
+
 // applySchemaChange is schema.ApplyChange with the checks of a creation. change may be nil.
-func applySchemaChange(record *seguepb.CollectionRecord, change *seguepb.SchemaChange, names []string) error {
+func applySchemaChange(
+	ctx context.Context, record *seguepb.CollectionRecord, change *seguepb.SchemaChange, names []string,
+) error {
 	if change == nil {
 		return nil
 	}
 	fieldCount := len(record.GetSchema().GetFields())
-	if err := schema.ApplyChange(record, change, time.Now().UnixMilli()); err != nil {
+	if err := schema.ApplyChange(record, change, readClocks(ctx)...); err != nil {
 		return newInvalidError("%v", err)
 	}
 	if field := change.GetAddedField(); field != nil && len(record.GetSchema().GetFields()) > fieldCount {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
 var (
@@ -75,7 +77,7 @@ func TestLeaderPublishesAnEpochThatOnlyTheRecordHas(t *testing.T) {
 			time.Sleep(time.Minute)
 			// This is the state after a call that has ended between its swaps.
 			_, err := c.getTerm().mirror.UpdateCollection(c.ctx, items, func(record *seguepb.CollectionRecord) error {
-				return applySchemaChange(record, fieldAddition, nil)
+				return applySchemaChange(c.ctx, record, fieldAddition, nil)
 			})
 			require.NoError(c, err)
 			if replacesLeader {
@@ -113,5 +115,26 @@ func TestExpiryContinuesUnderTheNextLeader(t *testing.T) {
 		time.Sleep(5 * ttl)
 		cutoff := time.UnixMilli(c.getTerm().mirror.GetCollection(items).GetRowRemoval().GetCutoffUnixMs())
 		require.WithinRange(c, cutoff, time.Now().Add(-ttl*12/10), time.Now().Add(-ttl*11/10))
+	})
+}
+
+func TestTTLThatIsSetAgainRemovesNoLiveRowWhileTheLeadersClockIsAhead(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+		// The clocks of the proxies stay at this time, so the leader's is one hour ahead after the first change.
+		proxyTime := time.Now()
+		for _, ttlSeconds := range []int64{60, 0, 60, 30} {
+			change := &seguepb.SchemaChange{Change: &seguepb.SchemaChange_TtlSeconds{TtlSeconds: ttlSeconds}}
+			c.requireAttempt(codes.OK, c.newSchemaCall(items, change),
+				precondition.ProxyTimeKey, fmt.Sprint(proxyTime.UnixMilli()))
+			if ttlSeconds == 0 {
+				time.Sleep(time.Hour)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		require.Less(
+			c,
+			c.getTerm().mirror.GetCollection(items).GetRowRemoval().GetCutoffUnixMs(),
+			proxyTime.UnixMilli(),
+		)
 	})
 }

@@ -42,6 +42,8 @@ func withEditToken[Client, Request, Response any](
 			var trailer metadata.MD
 			token := cmp.Or(tokens.current, precondition.PlaceholderToken)
 			tokenContext := precondition.AppendValue(ctx, precondition.TokenKey, token)
+			tokenContext = precondition.AppendValue(
+				tokenContext, precondition.ProxyTimeKey, uint64(time.Now().UnixMilli()))
 			if stallTime := precondition.GetStallTime(ctx); !stallTime.IsZero() {
 				tokenContext = precondition.AppendValue(
 					tokenContext,

@@ -26,6 +26,8 @@ const (
 	CollectionNameKey = "segue-collection-name"
 	// RecordRevisionKey holds the revision that the record of an altered collection must have.
 	RecordRevisionKey = "segue-record-revision"
+	// ProxyTimeKey holds the proxy's Unix time in milliseconds. It is not in the request, whose hash identifies a resend.
+	ProxyTimeKey = "segue-proxy-time"
 )
 
 // PlaceholderToken requests the first token of a call.
