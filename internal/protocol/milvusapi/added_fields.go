@@ -199,7 +199,7 @@ func (s *Server) RunRowPut(
 ) (*milvuspb.MutationResult, error) {
 	result, refusal := put(s)
 	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites || !errors.Is(refusal, ErrInvalid) {
+	if !canFindWrites || !isRefusalOfRows(refusal) {
 		return result, refusal
 	}
 	collection, err := backend.FindCachedCollection(ctx, name)
@@ -218,11 +218,15 @@ func (s *Server) RunRowPut(
 					"some of its rows before field %q was added; read the rows, and send them with a new key",
 				field.GetName(),
 			)
-		case !errors.Is(err, ErrWriteNotFound) && !errors.Is(err, ErrInvalid):
+		case !errors.Is(err, ErrWriteNotFound) && !isRefusalOfRows(err):
 			return result, err
 		}
 	}
 	return nil, refusal
+}
+
+func isRefusalOfRows(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrMalformed)
 }
 
 // listRecentlyMaskingFields returns, the newest first, the added fields that can have been dynamic keys in the first

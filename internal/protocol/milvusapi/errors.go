@@ -19,6 +19,7 @@ var (
 	// ErrOutcomeUnknown marks a write of which any part may have been applied, or may still be.
 	ErrOutcomeUnknown      = errors.New("outcome unknown")
 	ErrInvalid             = errors.New("invalid parameter")
+	ErrMalformed           = errors.New("malformed request")
 	ErrUnsupported         = errors.New("unsupported feature")
 	ErrAlreadyExists       = errors.New("already exists")
 	ErrCollectionNotFound  = errors.New("collection not found")

@@ -39,7 +39,6 @@ const (
 )
 
 var (
-	errMalformed       = errors.New("malformed request")
 	errUnauthenticated = errors.New("unauthenticated")
 	errTooLarge        = fmt.Errorf(
 		"%w: the request exceeds the limit of %d bytes",
@@ -110,7 +109,7 @@ func bindParameters[Parameters any](
 			return nil, milvusapi.NewError(milvusapi.ErrUnsupported, `the parameter "data"`)
 		}
 		if err := json.Unmarshal(c.parameters, parameters); err != nil {
-			return nil, fmt.Errorf("%w: %.512s", errMalformed, err.Error())
+			return nil, fmt.Errorf("%w: %.512s", milvusapi.ErrMalformed, err.Error())
 		}
 		if err := checkKnownMembers(gjson.ParseBytes(c.parameters), reflect.TypeFor[Parameters]()); err != nil {
 			return nil, err
@@ -166,7 +165,7 @@ func classifyError(err error) (httpStatus, code int) {
 		return http.StatusUnauthorized, 1800
 	case errors.Is(err, access.ErrDenied):
 		return http.StatusForbidden, code
-	case errors.Is(err, errMalformed):
+	case errors.Is(err, milvusapi.ErrMalformed):
 		return http.StatusOK, 1801
 	case errors.Is(err, errUnknownPath):
 		return http.StatusNotFound, code
@@ -309,7 +308,7 @@ func (c *call) splitBody(body []byte) error {
 		return err
 	}
 	if err := jsonvalue.Check(c.parameters); err != nil {
-		return fmt.Errorf("%w: %w", errMalformed, err)
+		return fmt.Errorf("%w: %w", milvusapi.ErrMalformed, err)
 	}
 	return nil
 }

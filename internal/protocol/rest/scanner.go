@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
+
 	"github.com/segue-db/segue/internal/model/jsonvalue"
 )
 
@@ -21,7 +23,7 @@ type scanner struct {
 func (s *scanner) newSyntaxError(expected string) error {
 	return fmt.Errorf(
 		"%w: expected %s, found %.20q",
-		errMalformed,
+		milvusapi.ErrMalformed,
 		expected,
 		s.text[s.position:min(s.position+20, len(s.text))],
 	)
@@ -132,14 +134,14 @@ func (s *scanner) readString() ([]byte, error) {
 	}
 	quoted := s.text[start:s.position]
 	if !utf8.Valid(quoted) {
-		return nil, fmt.Errorf("%w: a string is not valid UTF-8", errMalformed)
+		return nil, fmt.Errorf("%w: a string is not valid UTF-8", milvusapi.ErrMalformed)
 	}
 	if isLiteral {
 		return quoted[1 : len(quoted)-1], nil
 	}
 	decoded, err := jsonvalue.ParseString(quoted)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+		return nil, fmt.Errorf("%w: %w", milvusapi.ErrMalformed, err)
 	}
 	return decoded, nil
 }
