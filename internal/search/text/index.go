@@ -32,11 +32,17 @@ type Posting struct {
 	payload uint32
 }
 
+// postingBlock describes blockPostings consecutive postings of a term, or its last ones.
+type postingBlock struct {
+	lastRow   uint32
+	maxImpact float32
+}
+
 // postingList is the postings of one term, by ascending row.
 type postingList struct {
 	postings []Posting
-	// blockImpacts has the highest impact of each blockPostings postings. It is empty for a growing index.
-	blockImpacts []float32
+	// blocks is empty for a growing index.
+	blocks []postingBlock
 	// maxImpact is at least the impact of each posting.
 	maxImpact float32
 }
@@ -58,9 +64,9 @@ type Index struct {
 	grownBytes atomic.Int64
 
 	// These are set in an immutable index. terms is indexed by term ID, and has a last entry for the ends.
-	terms        []termEntry
-	postings     []Posting
-	blockImpacts []float32
+	terms    []termEntry
+	postings []Posting
+	blocks   []postingBlock
 	// averageLength is the one to which the impacts of texts refer.
 	averageLength float32
 }
@@ -241,7 +247,7 @@ func BuildIndex(analyzer *seguepb.Analyzer, values *column.Column, checkpoint *p
 // computeImpacts returns x, or nil if checkpoint has stopped.
 func (x *Index) computeImpacts(checkpoint *preempt.Checkpoint) *Index {
 	termCount := len(x.terms) - 1
-	x.blockImpacts = make([]float32, 0, x.terms[termCount].firstBlock)
+	x.blocks = make([]postingBlock, 0, x.terms[termCount].firstBlock)
 	for termID := range termCount {
 		entry := &x.terms[termID]
 		for block := range slices.Chunk(x.postings[entry.firstPosting:x.terms[termID+1].firstPosting], blockPostings) {
@@ -252,7 +258,8 @@ func (x *Index) computeImpacts(checkpoint *preempt.Checkpoint) *Index {
 			for _, posting := range block {
 				impact = max(impact, x.computeImpact(posting.payload))
 			}
-			x.blockImpacts, entry.maxImpact = append(x.blockImpacts, impact), max(entry.maxImpact, impact)
+			x.blocks = append(x.blocks, postingBlock{block[len(block)-1].Row, impact})
+			entry.maxImpact = max(entry.maxImpact, impact)
 		}
 	}
 	return x
@@ -326,7 +333,7 @@ func (x *Index) getList(termID uint32) postingList {
 	entry, next := &x.terms[termID], &x.terms[termID+1]
 	return postingList{
 		x.postings[entry.firstPosting:next.firstPosting],
-		x.blockImpacts[entry.firstBlock:next.firstBlock],
+		x.blocks[entry.firstBlock:next.firstBlock],
 		entry.maxImpact,
 	}
 }

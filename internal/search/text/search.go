@@ -16,8 +16,6 @@ const (
 	windowRows = 2048
 	// postingTime is the work of scoring one posting, for a Checkpoint.
 	postingTime = 3 * time.Nanosecond
-	// firstStepPostings is the first step of advanceTo.
-	firstStepPostings = 16
 	// listedRowRatio is the cost of scoring a listed row for one term, in postings of a scan.
 	listedRowRatio = 8
 )
@@ -56,52 +54,6 @@ type Query struct {
 	// CompareTies orders rows of equal score. The lower one is the better hit.
 	CompareTies func(left, right Hit) int
 	Checkpoint  *preempt.Checkpoint
-}
-
-// cursor is the unread postings of one term in the current source.
-type cursor struct {
-	postingList
-	position int
-	weight   float32
-	// listBound holds for every posting, and bound for those of the current window.
-	listBound, bound float64
-}
-
-func (c *cursor) getRow() uint32 {
-	if c.position == len(c.postings) {
-		return math.MaxUint32
-	}
-	return c.postings[c.position].Row
-}
-
-// advanceTo moves to the first posting whose row is at least row, by an exponential search.
-func (c *cursor) advanceTo(row uint32) {
-	postings, low := c.postings, c.position
-	if low == len(postings) || postings[low].Row >= row {
-		return
-	}
-	step := firstStepPostings
-	for ; low+step < len(postings) && postings[low+step].Row < row; step *= 2 {
-		low += step
-	}
-	// The processor cannot predict these comparisons, so they are masks instead of branches.
-	for count := min(step, len(postings)-low); count > 1; count -= count / 2 {
-		low += (count / 2) & int((int64(postings[low+count/2].Row)-int64(row))>>63)
-	}
-	c.position = low + 1
-}
-
-// findMaxImpact bounds the unread postings below endRow, of which there is at least one.
-func (c *cursor) findMaxImpact(endRow uint32) float32 {
-	if len(c.blockImpacts) == 0 {
-		return c.maxImpact
-	}
-	block := c.position / blockPostings
-	impact := c.blockImpacts[block]
-	for block++; block < len(c.blockImpacts) && c.postings[block*blockPostings].Row < endRow; block++ {
-		impact = max(impact, c.blockImpacts[block])
-	}
-	return impact
 }
 
 // searcher is block-max MaxScore (journal/search/keyword-search.md). In each window of rows, it scans only the terms
@@ -157,7 +109,8 @@ func (s *searcher) searchSource() {
 		if list := s.source.Index.findList(term, s.source.RowCount); len(list.postings) > 0 {
 			weight := s.query.GetWeights()[index]
 			bound := s.scorer.boundScore(weight, list.maxImpact)
-			s.cursors = append(s.cursors, cursor{postingList: list, weight: weight, listBound: bound})
+			isDense := len(list.blocks) > 0 && len(list.postings)*windowRows >= minDenseWindowPostings*s.source.RowCount
+			s.cursors = append(s.cursors, cursor{postingList: list, weight: weight, isDense: isDense, listBound: bound})
 			postingCount += len(list.postings)
 		}
 	}
@@ -228,8 +181,8 @@ func (s *searcher) searchWindow(firstRow uint32) {
 	s.active = s.active[:0]
 	for index := range s.cursors {
 		c := &s.cursors[index]
-		if c.advanceTo(firstRow); c.getRow() < endRow {
-			c.bound = s.scorer.boundScore(c.weight, c.findMaxImpact(endRow))
+		if impact := c.findMaxImpact(firstRow, endRow); impact > 0 {
+			c.bound = s.scorer.boundScore(c.weight, impact)
 			s.active = append(s.active, c)
 		}
 	}
@@ -243,6 +196,9 @@ func (s *searcher) searchWindow(firstRow uint32) {
 		if s.boundSums = append(s.boundSums, s.boundSums[index]+c.bound); s.boundSums[index+1] < s.threshold {
 			optionalCount++
 		}
+	}
+	for _, c := range s.active[optionalCount:] {
+		c.advanceTo(firstRow)
 	}
 	switch len(s.active) - optionalCount {
 	case 0:
@@ -259,9 +215,9 @@ func (s *searcher) scanTerm(optionalCount int, endRow uint32) {
 	for c.getRow() < endRow && !s.query.Checkpoint.ShouldStop(blockPostings*postingTime) {
 		block := c.position / blockPostings
 		postings := c.postings[c.position:min((block+1)*blockPostings, len(c.postings))]
-		if len(c.blockImpacts) > 0 && s.scorer.boundScore(c.weight, c.blockImpacts[block])+optionalBound < s.threshold {
+		if len(c.blocks) > 0 && s.scorer.boundScore(c.weight, c.blocks[block].maxImpact)+optionalBound < s.threshold {
 			// The block can reach into the next window, whose optional terms have other bounds.
-			if postings[len(postings)-1].Row >= endRow {
+			if c.blocks[block].lastRow >= endRow {
 				return
 			}
 			c.position += len(postings)
