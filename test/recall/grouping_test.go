@@ -2,6 +2,7 @@ package recall
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -125,4 +126,18 @@ func TestGroupsThatAreRegionsOfTheSpaceKeepTheirRecall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGroupsOfVeryDifferentSizesAreFilledSeparately(t *testing.T) {
+	t.Parallel()
+	config, queries := newOrdinaryConfig(t, metricL2, 1000, 1)
+	config.tags = slices.Clone(config.tags)
+	for row := range config.tags {
+		// Each group has half the rows of the previous one.
+		config.tags[row] = int64(bits.TrailingZeros(uint(row + 1)))
+	}
+	result := newCollection(t, config).measureGroups(queries[:20])
+	assert.GreaterOrEqual(t, result.recall, 0.95)
+	// One search for all groups reads 1.15 MB.
+	assert.Less(t, result.readBytes, 1e6)
 }

@@ -57,10 +57,8 @@ func (e *executor) findHits(
 	ctx context.Context, request *seguepb.ReadRequest, quota groupQuota,
 ) (hits []locatedHit, hitCounts []uint32, err error) {
 	request.RequiredFeatures = e.request.GetRequiredFeatures()
-	child := executorPool.Get().(*executor)
-	child.views, child.request, child.binding, child.checkpoint = e.views, request, e.binding, e.checkpoint
-	child.response, child.residency.isDisabled = responsePool.Get().(*seguepb.ReadResponse), e.residency.isDisabled
-	child.quota = quota
+	child := e.acquireChild(request)
+	child.response, child.quota = responsePool.Get().(*seguepb.ReadResponse), quota
 	if err = child.execute(ctx); err == nil {
 		hits, hitCounts = make([]locatedHit, len(child.hits)), append(hitCounts, child.response.HitCounts...)
 		for index, hit := range child.hits {
@@ -72,10 +70,22 @@ func (e *executor) findHits(
 		}
 		ReleaseResponse(child.response)
 	}
+	e.releaseChild(child)
+	return hits, hitCounts, err
+}
+
+// acquireChild returns an executor of request on the views of e, which must not run until releaseChild.
+func (e *executor) acquireChild(request *seguepb.ReadRequest) *executor {
+	child := executorPool.Get().(*executor)
+	child.views, child.request, child.binding, child.checkpoint = e.views, request, e.binding, e.checkpoint
+	child.residency.isDisabled = e.residency.isDisabled
+	return child
+}
+
+func (e *executor) releaseChild(child *executor) {
 	e.checkpoint = child.checkpoint
 	child.reset()
 	executorPool.Put(child)
-	return hits, hitCounts, err
 }
 
 // addHits appends the hits of one or more query vectors to the result.

@@ -29,6 +29,10 @@ type groupSet struct {
 	fullCount int
 }
 
+func newGroupSet(field *seguepb.Field, limit, size int) *groupSet {
+	return &groupSet{field: field, limit: limit, size: size, indexes: map[column.GroupKey]int{}}
+}
+
 // findGroup adds the group of key if fewer than limit exist.
 func (g *groupSet) findGroup(key column.GroupKey) (index int, isFound bool) {
 	if index, isFound = g.indexes[key]; isFound || len(g.keys) == g.limit {
@@ -87,9 +91,7 @@ func (e *executor) executeGrouped(ctx context.Context, sub *seguepb.SubSearch) e
 	}
 	valueRow := 0
 	for queryIndex, query := range queries {
-		groups := groupSet{
-			field: field, limit: int(sub.GetLimit()), size: int(grouping.GetSize()), indexes: map[column.GroupKey]int{},
-		}
+		groups := newGroupSet(field, int(sub.GetLimit()), int(grouping.GetSize()))
 		if valueCounts := grouping.GetValueCounts(); len(valueCounts) > 0 {
 			for range valueCounts[queryIndex] {
 				groups.findGroup(values.GetGroupKey(valueRow))
@@ -97,10 +99,13 @@ func (e *executor) executeGrouped(ctx context.Context, sub *seguepb.SubSearch) e
 			}
 			groups.limit = len(groups.keys)
 		}
-		if err := e.fillGroups(ctx, &groups, query, sub.GetFilter()); err != nil {
-			return err
+		var hits []locatedHit
+		for _, class := range e.splitBySize(groups, query, sub.GetFilter()) {
+			if err := e.fillGroups(ctx, class, query, sub.GetFilter()); err != nil {
+				return err
+			}
+			hits = append(hits, slices.Concat(class.hits...)...)
 		}
-		hits := slices.Concat(groups.hits...)
 		slices.SortFunc(hits, compareLocatedHits)
 		if err := e.addHits(hits, uint32(len(hits))); err != nil {
 			return err
