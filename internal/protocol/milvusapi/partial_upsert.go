@@ -133,14 +133,24 @@ func (p *patch) appendMergedRows(ctx context.Context, merged column.Batch, keys 
 
 // appendPatchedRows appends a whole row for each of keys to merged. stored has the values that the patch omits.
 func (p *patch) appendPatchedRows(merged column.Batch, keys *column.Column, stored column.Batch) error {
-	collectionSchema, storedRows := getSchema(p.collection), indexLastRows(stored.Keys())
+	collectionSchema, storedRowsByKey := getSchema(p.collection), indexLastRows(stored.Keys())
+	type rowSources struct {
+		patchRows []int
+		storedRow int
+		isStored  bool
+	}
+	sources := make([]rowSources, keys.Len())
+	for row := range sources {
+		source, key := &sources[row], keys.Bytes(row)
+		source.patchRows = p.rowsByKey[string(key)]
+		source.storedRow, source.isStored = storedRowsByKey[string(key)]
+	}
 	for index := range merged {
 		field := schema.FindField(collectionSchema, merged[index].FieldID)
 		target, changed, unchanged := &merged[index], p.rows.Find(field.GetId()), stored.Find(field.GetId())
-		for row := range keys.Len() {
-			key := keys.Bytes(row)
-			patchRows := p.rowsByKey[string(key)]
-			switch storedRow, isStored := storedRows[string(key)]; {
+		target.Data = slices.Grow(target.Data, len(sources)*target.Width)
+		for _, source := range sources {
+			switch patchRows, storedRow, isStored := source.patchRows, source.storedRow, source.isStored; {
 			case changed != nil && field.GetDynamic():
 				var objects [][]byte
 				if isStored {

@@ -22,6 +22,9 @@ const (
 	maxChainRowCount = 8192
 	// maxChainBytes is the size at which an attempt takes no further successor.
 	maxChainBytes = 8 << 20
+	// openAttemptCount is the number of a head's attempts that take successors with any keys. After a conflict the owner
+	// reserves only the keys of the first attempt, so other keys could make every attempt fail.
+	openAttemptCount = 2
 	// successorConfirmTimeout bounds the delay that the PING of one client adds to a chain.
 	successorConfirmTimeout = 50 * time.Millisecond
 )
@@ -37,6 +40,13 @@ func (o *writeOperation) joinQueue(ctx context.Context) (head *queuedWrite, err 
 	}
 	for len(o.listUnloggedParts()) > 0 {
 		write, keys := &queuedWrite{ctx: ctx, operation: o, role: make(chan queueRole, 1)}, o.selectUnloggedKeys()
+		write.partCount, write.hasEveryLog = len(
+			o.listUnloggedParts(),
+		), len(
+			o.parts,
+		) == len(
+			listLogs(request.Collection),
+		)
 		for row := range keys.Len() {
 			write.keys = append(write.keys,
 				queueKey{o.template.CollectionID, o.template.SchemaEpoch, string(keys.Bytes(row))})
@@ -66,7 +76,7 @@ func (o *writeOperation) appendChains(ctx context.Context, head *queuedWrite, pa
 	defer o.keyQueues.returnWrites(taken)
 	candidates := o.selectSuccessors(taken, parts)
 	if len(candidates) == 0 {
-		o.freezeChainKeys(nil)
+		o.recordChainAttempt(nil)
 		return
 	}
 	rows := newLatestRows(o.mergedRows)
@@ -86,7 +96,7 @@ func (o *writeOperation) appendChains(ctx context.Context, head *queuedWrite, pa
 		candidates = nil
 	}
 	successors := patchRowsInSequence(ctx, rows, candidates)
-	o.freezeChainKeys(successors)
+	o.recordChainAttempt(successors)
 	var mutex sync.Mutex
 	runForEachPart(parts, true, func(part *logPart) {
 		var writes []*queuedWrite
@@ -108,13 +118,11 @@ func (o *writeOperation) appendChains(ctx context.Context, head *queuedWrite, pa
 	})
 }
 
-// freezeChainKeys records the keys of the first attempt. After a conflict the owner reserves only those, so other keys
-// could make every further attempt fail.
-func (o *writeOperation) freezeChainKeys(successors []*queuedWrite) {
-	if o.hasChainKeys {
+// recordChainAttempt counts an attempt, and records the keys of the first.
+func (o *writeOperation) recordChainAttempt(successors []*queuedWrite) {
+	if o.chainAttemptCount++; o.chainAttemptCount > 1 {
 		return
 	}
-	o.hasChainKeys = true
 	for _, write := range successors {
 		o.successorKeys = append(o.successorKeys, write.operation.selectUnloggedKeys())
 	}
@@ -128,9 +136,9 @@ func (o *writeOperation) selectSuccessors(writes []*queuedWrite, parts []*logPar
 	lacksToken := func(other *logPart) bool {
 		return !slices.ContainsFunc(parts, func(part *logPart) bool { return part.request.Log == other.request.Log })
 	}
-	reservedKeys := map[string]bool{}
+	reservedKeys, needsReservedKeys := map[string]bool{}, o.chainAttemptCount >= openAttemptCount
 	for _, keys := range append(slices.Clip(o.successorKeys), *o.mergedRows.Keys()) {
-		for row := 0; o.hasChainKeys && row < keys.Len(); row++ {
+		for row := 0; needsReservedKeys && row < keys.Len(); row++ {
 			reservedKeys[string(keys.Bytes(row))] = true
 		}
 	}
@@ -139,7 +147,7 @@ func (o *writeOperation) selectSuccessors(writes []*queuedWrite, parts []*logPar
 		keys := write.operation.selectUnloggedKeys()
 		isEligible := keys.Len() <= remainingRowCount && len(selected) < maxSuccessorCount &&
 			!slices.ContainsFunc(write.operation.listUnloggedParts(), lacksToken)
-		for row := 0; isEligible && o.hasChainKeys && row < keys.Len(); row++ {
+		for row := 0; isEligible && needsReservedKeys && row < keys.Len(); row++ {
 			isEligible = reservedKeys[string(keys.Bytes(row))]
 		}
 		if isEligible {
@@ -169,25 +177,29 @@ func listConfirmedWrites(writes []*queuedWrite) []*queuedWrite {
 // patchRowsInSequence encodes the rows of each write from those of the previous ones. It omits a write that fails,
 // which reports its error when it runs as a head.
 func patchRowsInSequence(ctx context.Context, rows *latestRows, writes []*queuedWrite) (successors []*queuedWrite) {
-	byteCount := 0
+	byteCount, encodingErrors := 0, make([]error, len(writes))
+	var encodings sync.WaitGroup
 	for _, write := range writes {
 		operation, keys := write.operation, write.operation.selectUnloggedKeys()
 		patched, err := operation.request.Patch.PatchRows(&keys, rows.selectRows(&keys))
 		if err != nil {
 			continue
 		}
-		parts, err := operation.encodeParts(ctx, record.Mutation{Operation: operation.request.Operation, Rows: patched})
-		if err != nil {
-			continue
-		}
 		rows.addRows(patched)
+		encodingError := &encodingErrors[len(successors)]
+		encodings.Go(func() {
+			mutation := record.Mutation{Operation: operation.request.Operation, Rows: patched}
+			_, *encodingError = operation.encodeParts(ctx, mutation)
+		})
 		successors = append(successors, write)
-		for _, part := range parts {
-			byteCount += part.rows.byteCount
-		}
-		if byteCount >= maxChainBytes {
+		if byteCount += countDataBytes(patched); byteCount >= maxChainBytes {
 			break
 		}
+	}
+	encodings.Wait()
+	// The later rows include the patch of a write that cannot be encoded.
+	if index := slices.IndexFunc(encodingErrors, func(err error) bool { return err != nil }); index >= 0 {
+		return successors[:index]
 	}
 	return successors
 }
@@ -234,6 +246,9 @@ func (l *latestRows) listAbsentKeys(writes []*queuedWrite) column.Column {
 // selectRows omits the keys without a row.
 func (l *latestRows) selectRows(keys *column.Column) column.Batch {
 	selected := l.layout.Select(nil)
+	for index := range selected {
+		selected[index].Data = slices.Grow(selected[index].Data, keys.Len()*selected[index].Width)
+	}
 	for row := range keys.Len() {
 		if source, exists := l.byKey[string(keys.Bytes(row))]; exists {
 			for index := range selected {

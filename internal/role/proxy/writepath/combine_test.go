@@ -120,6 +120,56 @@ func TestChainIsComputedAgainAfterAWriteThatFollowsItsRead(t *testing.T) {
 	assert.EqualValues(t, 521, f.ReadValue(hotKey))
 }
 
+func TestWriteOfOtherKeysJoinsOnlyTheSecondAttemptOfAChain(t *testing.T) {
+	for conflictCount, expectedReadCount := range map[int]int{1: 0, 2: 1} {
+		f := startLogFixture(t)
+		w, otherKey := f.addWriter(), f.findKeyOfLog(true, 0)
+		w.confirmCaller, w.keyQueues.timeout = func(context.Context) error { return nil }, time.Hour
+		var group sync.WaitGroup
+		var headReadCount, successorReadCount int
+		w.logs = &initialConflicts{w.logs, conflictCount}
+		f.checkWrite(w, f.makeAddition(1, func() {
+			if headReadCount++; headReadCount == conflictCount+1 {
+				request := addition{
+					fixture: f,
+					amount:  10,
+				}.makeRequest(
+					func() { successorReadCount++ },
+					hotKey,
+					otherKey,
+				)
+				group.Go(func() { f.checkWrite(w, request) })
+				require.Eventually(
+					t,
+					func() bool { return w.keyQueues.countWaiting() > 0 },
+					testTimeout,
+					time.Millisecond,
+				)
+			}
+		}))
+		group.Wait()
+		assert.EqualValues(t, 11, f.ReadValue(hotKey))
+		assert.EqualValues(t, 10, f.ReadValue(otherKey))
+		assert.Equal(t, expectedReadCount, successorReadCount)
+	}
+}
+
+// initialConflicts refuses the first appends.
+type initialConflicts struct {
+	LogAppender
+	remainingCount int
+}
+
+func (i *initialConflicts) AppendInBatches(context.Context, []*wal.Request) bool { return false }
+
+func (i *initialConflicts) AppendIf(ctx context.Context, request *wal.Request) (uint64, error) {
+	if i.remainingCount > 0 {
+		i.remainingCount--
+		return 0, wal.ErrConflict
+	}
+	return i.LogAppender.AppendIf(ctx, request)
+}
+
 func TestResendInAChainIsAppliedOnce(t *testing.T) {
 	f := startLogFixture(t)
 	w, headID, loggedID := f.addWriter(), wal.NewRequestID(), wal.NewRequestID()

@@ -10,6 +10,12 @@ import (
 // keyQueueTimeout is the wait after which a write runs alone, since the head's client may not answer its PING.
 const keyQueueTimeout = 2 * time.Second
 
+const (
+	maxOverlapScore = 64
+	// maxOverlapCount bounds the collections with a keyOverlap.
+	maxOverlapCount = 1024
+)
+
 // queueKey identifies a row. Writes that have one in common can share a chain.
 type queueKey struct {
 	collectionID uint64
@@ -32,6 +38,9 @@ type queuedWrite struct {
 	operation *writeOperation
 	// keys are those of the parts that were not logged when the write began to wait.
 	keys []queueKey
+	// partCount counts those parts. hasEveryLog is set if the write has, or had, one in each log of the collection.
+	partCount   int
+	hasEveryLog bool
 	// role has capacity 1.
 	role        chan queueRole
 	loggedParts []*logPart
@@ -42,7 +51,33 @@ type queuedWrite struct {
 }
 
 // keyQueue has the writes that wait behind one head.
-type keyQueue struct{ waiting []*queuedWrite }
+type keyQueue struct {
+	waiting []*queuedWrite
+	// isEnded is set once the queue has no head.
+	isEnded bool
+}
+
+// keyOverlap describes the recent writes that have rows in every log of one collection.
+type keyOverlap struct {
+	// score counts those that have shared a key with a queue, minus the others, within [0, maxOverlapScore].
+	score int
+	// queue is that of the last one.
+	queue *keyQueue
+}
+
+// chooseQueue takes the longest queue of a write's keys, or nil. While most writes share keys, the others join them too:
+// alone, each would conflict with a chain, and take a turn of its own.
+func (o *keyOverlap) chooseQueue(shared *keyQueue, isNew bool) *keyQueue {
+	if isNew && shared != nil {
+		o.score = min(o.score+1, maxOverlapScore)
+	} else if isNew {
+		o.score = max(o.score-1, 0)
+	}
+	if o.score > maxOverlapScore/2 && !o.queue.isEnded {
+		return o.queue
+	}
+	return shared
+}
 
 type keyEntry struct {
 	queue *keyQueue
@@ -56,6 +91,8 @@ type keyQueues struct {
 	timeout time.Duration
 	mutex   sync.Mutex
 	byKey   map[queueKey]keyEntry
+	// overlaps has keys without a primaryKey.
+	overlaps map[queueKey]*keyOverlap
 }
 
 // waitForRole returns at once if no key of write has a queue. A head must call removeHead.
@@ -87,6 +124,11 @@ func (q *keyQueues) addWrite(write *queuedWrite) (isFirst bool) {
 			write.queue = queue
 		}
 	}
+	if write.hasEveryLog {
+		overlap := q.findOverlapLocked(write.keys[0])
+		write.queue = overlap.chooseQueue(write.queue, write.partCount == len(write.operation.parts))
+		defer func() { overlap.queue = write.queue }()
+	}
 	if isFirst = write.queue == nil; isFirst {
 		write.queue = &keyQueue{}
 	} else {
@@ -102,6 +144,16 @@ func (q *keyQueues) addWrite(write *queuedWrite) (isFirst bool) {
 		return false
 	})
 	return isFirst
+}
+
+func (q *keyQueues) findOverlapLocked(key queueKey) *keyOverlap {
+	if key.primaryKey = ""; q.overlaps[key] == nil {
+		if q.overlaps == nil || len(q.overlaps) == maxOverlapCount {
+			q.overlaps = map[queueKey]*keyOverlap{}
+		}
+		q.overlaps[key] = &keyOverlap{}
+	}
+	return q.overlaps[key]
 }
 
 func (q *keyQueues) releaseKeysLocked(write *queuedWrite) {
@@ -123,12 +175,15 @@ func (q *keyQueues) endWaitLocked(write *queuedWrite, role queueRole) {
 	write.role <- role
 }
 
-// removeHead makes the oldest waiting write the head.
+// removeHead makes the oldest of the waiting writes with the most logs the head, since a chain has only its head's logs.
 func (q *keyQueues) removeHead(head *queuedWrite) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.releaseKeysLocked(head); len(head.queue.waiting) > 0 {
-		q.endWaitLocked(head.queue.waiting[0], isHead)
+		comparePartCounts := func(left, right *queuedWrite) int { return left.partCount - right.partCount }
+		q.endWaitLocked(slices.MaxFunc(head.queue.waiting, comparePartCounts), isHead)
+	} else {
+		head.queue.isEnded = true
 	}
 }
 

@@ -125,12 +125,16 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	return result, nil
 }
 
+func countDataBytes(rows column.Batch) (byteCount int) {
+	for index := range rows {
+		byteCount += len(rows[index].Data)
+	}
+	return byteCount
+}
+
 // runAdmitted calls write unless the proxy has too many bytes of writes in progress.
 func (o *writeOperation) runAdmitted(rows column.Batch, write func() error) error {
-	weight := minWriteWeight
-	for index := range rows {
-		weight += len(rows[index].Data)
-	}
+	weight := minWriteWeight + countDataBytes(rows)
 	if o.request.MergeRows != nil {
 		weight += rows.Len() * schema.CountFixedRowBytes(o.request.Collection.GetCollection().GetSchema())
 	}
