@@ -4,6 +4,7 @@ import uuid
 from collections.abc import Iterator
 
 import pytest
+from lifecycle import SPLIT_FLAGS
 from local_cluster import LocalCluster, start_cluster
 from pymilvus import MilvusClient
 
@@ -19,11 +20,7 @@ def cluster(
 @pytest.fixture(scope="session")
 def latest_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """A cluster of generation 3. A module that needs it overrides the fixture cluster."""
-    flags = [
-        "--server-flag=coordinator:--split-rows=700",
-        "--server-flag=coordinator:--min-training-rows=1000",
-    ]
-    with start_cluster(tmp_path_factory.mktemp("cluster"), 3, *flags) as started:
+    with start_cluster(tmp_path_factory.mktemp("cluster"), 3, *SPLIT_FLAGS) as started:
         yield started
 
 

@@ -5,10 +5,17 @@ import random
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
-from local_cluster import LocalCluster
+from lifecycle import (
+    SPLIT_FLAGS,
+    check_across_conversion,
+    check_across_copies,
+    check_across_rewrites,
+)
+from local_cluster import LocalCluster, start_cluster
 from pymilvus import (
     AnnSearchRequest,
     DataType,
@@ -139,51 +146,63 @@ def assert_hits(hits: list[Any], rows: dict[int, Row], expected: list[Hit]) -> N
     assert [hit.get("entity", hit)["price"] for hit in hits] == prices
 
 
+def check_grouped_search(
+    client: MilvusClient,
+    name: str,
+    rows: dict[int, Row],
+    generator: random.Random,
+    rest: Collection | None = None,
+) -> None:
+    field = generator.choice(list(METRICS))
+    group_field = generator.choice(GROUP_FIELDS)
+    expression = generator.choice(["", "", *FILTERS])
+    limit, offset = generator.choice([1, 2, 7, 99]), generator.choice([0, 0, 2])
+    size = generator.choice([1, 1, 2, 5])
+    vectors = [make_vector(generator) for _ in range(generator.randint(1, 3))]
+    results = client.search(
+        name,
+        vectors,
+        anns_field=field,
+        filter=expression,
+        limit=limit,
+        offset=offset,
+        output_fields=["price"],
+        group_by_field=group_field,
+        group_size=size,
+        strict_group_size=generator.random() < 0.5,
+    )
+    all_expected = []
+    for vector, hits in zip(vectors, results, strict=True):
+        ranking = rank_rows(rows, field, vector, expression)
+        groups = group_hits(rows, ranking, group_field, size)
+        expected = join_groups(groups[offset:][:limit])
+        assert_hits(hits, rows, expected)
+        all_expected += expected
+    if rest and generator.random() < 0.25:
+        hits = rest.get_data(
+            "entities/search",
+            data=vectors,
+            annsField=field,
+            filter=expression,
+            limit=limit,
+            offset=offset,
+            outputFields=["price"],
+            groupingField=group_field,
+            groupSize=size,
+            strictGroupSize=True,
+        )
+        assert_hits(hits, rows, all_expected)
+
+
 def test_grouped_search_matches_the_model(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
     generator = random.Random(1)
     for rows in iterate_states(client, name, generator):
         for _ in range(40):
-            field = generator.choice(list(METRICS))
-            group_field = generator.choice(GROUP_FIELDS)
-            expression = generator.choice(["", "", *FILTERS])
-            limit, offset = generator.choice([1, 2, 7, 99]), generator.choice([0, 0, 2])
-            size = generator.choice([1, 1, 2, 5])
-            vectors = [make_vector(generator) for _ in range(generator.randint(1, 3))]
-            results = client.search(
-                name,
-                vectors,
-                anns_field=field,
-                filter=expression,
-                limit=limit,
-                offset=offset,
-                output_fields=["price"],
-                group_by_field=group_field,
-                group_size=size,
-                strict_group_size=generator.random() < 0.5,
+            check_grouped_search(
+                client, name, rows, generator, Collection(cluster, name)
             )
-            all_expected = []
-            for vector, hits in zip(vectors, results, strict=True):
-                ranking = rank_rows(rows, field, vector, expression)
-                groups = group_hits(rows, ranking, group_field, size)
-                expected = join_groups(groups[offset:][:limit])
-                assert_hits(hits, rows, expected)
-                all_expected += expected
-            if generator.random() < 0.25:
-                hits = Collection(cluster, name).get_data(
-                    "entities/search",
-                    data=vectors,
-                    annsField=field,
-                    filter=expression,
-                    limit=limit,
-                    offset=offset,
-                    outputFields=["price"],
-                    groupingField=group_field,
-                    groupSize=size,
-                    strictGroupSize=True,
-                )
-                assert_hits(hits, rows, all_expected)
 
 
 def normalize_score(metric: str, score: float) -> float:
@@ -225,87 +244,137 @@ def make_ranker(parameters: dict[str, Any], is_function: bool) -> Any:
     return WeightedRanker(*parameters["weights"], norm_score=parameters["norm_score"])
 
 
+def check_hybrid_search(
+    client: MilvusClient,
+    name: str,
+    rows: dict[int, Row],
+    generator: random.Random,
+    rest: Collection | None = None,
+) -> None:
+    query_count = generator.randint(1, 2)
+    searches: list[dict[str, Any]] = [
+        {
+            "data": [make_vector(generator) for _ in range(query_count)],
+            "annsField": generator.choice(list(METRICS)),
+            "filter": generator.choice(["", "", *FILTERS]),
+            "limit": generator.choice([1, 10, 60]),
+        }
+        for _ in range(generator.randint(1, 3))
+    ]
+    parameters: dict[str, Any] = {"k": generator.choice([1, 60])}
+    if generator.random() < 0.6:
+        parameters = {
+            "weights": [generator.choice([0.25, 0.5, 1]) for _ in searches],
+            "norm_score": generator.random() < 0.5,
+        }
+    limit, offset = generator.choice([3, 20]), generator.choice([0, 0, 2])
+    group_field = generator.choice([None, None, "parent", "brand"])
+    size = generator.choice([1, 3]) if group_field else 1
+    results = client.hybrid_search(
+        name,
+        [
+            AnnSearchRequest(
+                s["data"], s["annsField"], {}, s["limit"], expr=s["filter"]
+            )
+            for s in searches
+        ],
+        make_ranker(parameters, generator.random() < 0.3),
+        limit=limit,
+        offset=offset,
+        output_fields=["price"],
+        group_by_field=group_field,
+        group_size=size,
+    )
+    assert len(results) == query_count
+    all_expected = []
+    for index, hits in enumerate(results):
+        rankings = []
+        for search in searches:
+            field = search["annsField"]
+            vector = search["data"][index]
+            ranking = rank_rows(rows, field, vector, search["filter"])
+            groups = group_hits(rows, ranking, group_field or "id", size)
+            scores = dict(join_groups(groups[: search["limit"]]))
+            rankings.append(sort_hits(scores, METRICS[field] == "L2"))
+        metrics = [METRICS[search["annsField"]] for search in searches]
+        fused = fuse_rankings(rankings, metrics, parameters)
+        groups = group_hits(rows, fused, group_field or "id", size)
+        expected = join_groups(groups[offset:][:limit])
+        assert_hits(hits, rows, expected)
+        all_expected += expected
+    if rest and generator.random() < 0.25:
+        strategy = "rrf" if "k" in parameters else "weighted"
+        function = {
+            "name": "ranker",
+            "type": "Rerank",
+            "params": {"reranker": strategy, **parameters},
+        }
+        ranker: dict[str, Any] = generator.choice(
+            [
+                {"rerank": {"strategy": strategy, "params": parameters}},
+                {"functionScore": {"functions": [function]}},
+            ]
+        )
+        hits = rest.get_data(
+            "entities/hybrid_search",
+            search=searches,
+            limit=limit,
+            offset=offset,
+            outputFields=["price"],
+            groupingField=group_field,
+            groupSize=size,
+            **ranker,
+        )
+        assert_hits(hits, rows, all_expected)
+
+
 def test_hybrid_search_matches_the_model(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
     generator = random.Random(2)
     for rows in iterate_states(client, name, generator):
         for _ in range(40):
-            query_count = generator.randint(1, 2)
-            searches: list[dict[str, Any]] = [
-                {
-                    "data": [make_vector(generator) for _ in range(query_count)],
-                    "annsField": generator.choice(list(METRICS)),
-                    "filter": generator.choice(["", "", *FILTERS]),
-                    "limit": generator.choice([1, 10, 60]),
-                }
-                for _ in range(generator.randint(1, 3))
-            ]
-            parameters: dict[str, Any] = {"k": generator.choice([1, 60])}
-            if generator.random() < 0.6:
-                parameters = {
-                    "weights": [generator.choice([0.25, 0.5, 1]) for _ in searches],
-                    "norm_score": generator.random() < 0.5,
-                }
-            limit, offset = generator.choice([3, 20]), generator.choice([0, 0, 2])
-            group_field = generator.choice([None, None, "parent", "brand"])
-            size = generator.choice([1, 3]) if group_field else 1
-            results = client.hybrid_search(
-                name,
-                [
-                    AnnSearchRequest(
-                        s["data"], s["annsField"], {}, s["limit"], expr=s["filter"]
-                    )
-                    for s in searches
-                ],
-                make_ranker(parameters, generator.random() < 0.3),
-                limit=limit,
-                offset=offset,
-                output_fields=["price"],
-                group_by_field=group_field,
-                group_size=size,
+            check_hybrid_search(
+                client, name, rows, generator, Collection(cluster, name)
             )
-            assert len(results) == query_count
-            all_expected = []
-            for index, hits in enumerate(results):
-                rankings = []
-                for search in searches:
-                    field = search["annsField"]
-                    vector = search["data"][index]
-                    ranking = rank_rows(rows, field, vector, search["filter"])
-                    groups = group_hits(rows, ranking, group_field or "id", size)
-                    scores = dict(join_groups(groups[: search["limit"]]))
-                    rankings.append(sort_hits(scores, METRICS[field] == "L2"))
-                metrics = [METRICS[search["annsField"]] for search in searches]
-                fused = fuse_rankings(rankings, metrics, parameters)
-                groups = group_hits(rows, fused, group_field or "id", size)
-                expected = join_groups(groups[offset:][:limit])
-                assert_hits(hits, rows, expected)
-                all_expected += expected
-            if generator.random() < 0.25:
-                strategy = "rrf" if "k" in parameters else "weighted"
-                function = {
-                    "name": "ranker",
-                    "type": "Rerank",
-                    "params": {"reranker": strategy, **parameters},
-                }
-                ranker: dict[str, Any] = generator.choice(
-                    [
-                        {"rerank": {"strategy": strategy, "params": parameters}},
-                        {"functionScore": {"functions": [function]}},
-                    ]
-                )
-                hits = Collection(cluster, name).get_data(
-                    "entities/hybrid_search",
-                    search=searches,
-                    limit=limit,
-                    offset=offset,
-                    outputFields=["price"],
-                    groupingField=group_field,
-                    groupSize=size,
-                    **ranker,
-                )
-                assert_hits(hits, rows, all_expected)
+
+
+def test_searches_and_partial_upserts_match_the_model_across_rewrites_and_copies(
+    tmp_path: Path,
+) -> None:
+    name, generator = "products", random.Random(3)
+    rows: dict[int, Row] = {}
+
+    def write_rows(row_count: int) -> None:
+        keys = generator.sample(range(5000), row_count)
+        written = {key: make_row(generator, key) for key in keys}
+        client.upsert(name, list(written.values()))
+        rows.update(written)
+        for fields in (["parent", "price"], ["brand"], ["image", "is_new"]):
+            changed = [make_row(generator, k) for k in generator.sample(list(rows), 60)]
+            patches = [{f: row[f] for f in ["id", *fields]} for row in changed]
+            client.upsert(name, patches, partial_update=True)
+            for patch in patches:
+                rows[patch["id"]] |= patch
+        deleted_keys = generator.sample(list(rows), 60)
+        client.delete(name, ids=deleted_keys)
+        for key in deleted_keys:
+            del rows[key]
+
+    def check_reads(reader: MilvusClient, read_name: str) -> None:
+        stored = reader.query(read_name, "id >= 0", ["*"])
+        assert {row["id"]: dict(row) for row in stored} == rows
+        for _ in range(10):
+            check_grouped_search(reader, read_name, rows, generator)
+            check_hybrid_search(reader, read_name, rows, generator)
+
+    with start_cluster(tmp_path / "cluster", 1, *SPLIT_FLAGS) as cluster:
+        client = MilvusClient(cluster.get_uri(), timeout=60)
+        create_products(client, name)
+        write_rows(600)
+        check_across_conversion(cluster, client, name, write_rows, check_reads)
+        check_across_rewrites(client, name, write_rows, check_reads)
+        check_across_copies(cluster, name, tmp_path, check_reads)
 
 
 def make_fixed_row(key: int, parent: int, value: float) -> Row:

@@ -12,8 +12,12 @@ from typing import Any
 
 import pytest
 from fault_relay import BreakPoint, Fault, start_relay
-from lifecycle import check_across_copies, check_across_rewrites
-from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster
+from lifecycle import (
+    check_across_conversion,
+    check_across_copies,
+    check_across_rewrites,
+)
+from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster, start_cluster
 from pymilvus import (
     AnnSearchRequest,
     DataType,
@@ -236,6 +240,20 @@ def test_reads_agree_with_the_model(
     assert client.describe_collection(name)["properties"][TTL] == "86400"
 
 
+def test_changes_of_unconverted_rows_agree_with_the_model(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, 1) as cluster:
+        client, name = MilvusClient(cluster.get_uri(), timeout=60), "items"
+        create_items(client, name)
+        model = Model(client, name, random.Random(2))
+        model.upsert_rows(2000)
+
+        def write_rows(row_count: int) -> None:
+            client.alter_collection_properties(name, {TTL: 86400})
+            model.write_rows(row_count)
+
+        check_across_conversion(cluster, client, name, write_rows, model.check_reads)
+
+
 def test_no_call_fails_and_no_value_is_lost_during_changes(
     cluster: LocalCluster, client: MilvusClient, name: str
 ) -> None:
@@ -372,7 +390,11 @@ def test_keyed_rest_resend_succeeds_after_its_dynamic_key_became_a_field(
     cluster: LocalCluster, client: MilvusClient, name: str, verb: str, score: Any
 ) -> None:
     def send_rows(rows: list[Row], key: str) -> Any:
-        body = {"collectionName": name, "data": rows, "partialUpdate": "partial" in verb}
+        body = {
+            "collectionName": name,
+            "data": rows,
+            "partialUpdate": "partial" in verb,
+        }
         header = ("--header", f"idempotency-key: {key}")
         return run_curl(cluster.get_uri(), f"entities/{verb[-6:]}", body, *header)
 

@@ -1,11 +1,16 @@
 """Checks users, roles and privileges through pymilvus and REST, on a cluster with tokens."""
 
+import functools
+import itertools
+import random
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import grpc
 import pytest
+from lifecycle import restore_backup
 from local_cluster import start_cluster
 from pymilvus import MilvusClient, MilvusException
 from test_rest import run_curl
@@ -134,3 +139,64 @@ def test_rest_manages_and_enforces_grants(secure: SecureCluster) -> None:
     assert get_code("second-password", "entities/upsert", "products") == 0
     manage("users/drop", userName="pricing")
     assert get_code("second-password", "entities/upsert", "products") == 1800
+
+
+def test_random_grants_agree_with_the_model_across_a_backup(tmp_path: Path) -> None:
+    generator, names = random.Random(1), ["products", "salaries"]
+    users, roles = ["first", "second"], ["red", "green", "blue"]
+    calls: dict[str, Callable[[MilvusClient, str], object]] = {
+        "Search": lambda client, name: client.search(name, [[0, 0]]),
+        "Query": lambda client, name: client.query(name, "id >= 0"),
+        "Delete": lambda client, name: client.delete(name, filter="id < 0"),
+        "Upsert": lambda client, name: client.upsert(name, ROWS),
+    }
+    memberships: set[tuple[str, str]] = set()
+    grants: set[tuple[str, str, str]] = set()
+
+    def check_permissions(secure: SecureCluster) -> None:
+        # A revocation is immediate only on the proxy of the administrator.
+        for user, privilege, name in itertools.product(users, calls, names):
+            client = secure.connect(f"{user}:{PASSWORD}")
+            is_permitted = any(
+                (user, role) in memberships and (role, privilege, scope) in grants
+                for role, scope in itertools.product(roles, [name, "*"])
+            )
+            call = functools.partial(calls[privilege], client, name)
+            assert is_denied(call) != is_permitted, (user, privilege, name)
+
+    with start_cluster(tmp_path / "cluster", 3, "--secure") as cluster:
+        secure = SecureCluster(cluster.read_state())
+        admin = secure.admin
+        for name in names:
+            admin.create_collection(name, 2)
+        for user in users:
+            admin.create_user(user, PASSWORD)
+        for role in roles:
+            admin.create_role(role)
+        for step in range(60):
+            user, role = generator.choice(users), generator.choice(roles)
+            grant = (
+                role,
+                generator.choice(list(calls)),
+                generator.choice([*names, "*"]),
+            )
+            if step % 20 == 10:
+                admin.drop_role(role, force_drop=True)
+                admin.create_role(role)
+                memberships -= {pair for pair in memberships if pair[1] == role}
+                grants -= {other for other in grants if other[0] == role}
+            elif step % 3 == 0:
+                is_member = (user, role) in memberships
+                (admin.revoke_role if is_member else admin.grant_role)(user, role)
+                memberships ^= {(user, role)}
+            else:
+                is_granted = grant in grants
+                (admin.revoke_privilege_v2 if is_granted else admin.grant_privilege_v2)(
+                    *grant
+                )
+                grants ^= {grant}
+            if step % 4 == 3:
+                check_permissions(secure)
+        assert memberships and grants
+        with restore_backup(cluster, "users", tmp_path, "--secure") as restored:
+            check_permissions(SecureCluster(restored.read_state()))
