@@ -16,7 +16,7 @@ import (
 const maxAbsentRatio = 8
 
 // CollapseHeap moves the blocks of the heap and the stacks that are in use into huge pages. A search reads hundreds of
-// small objects, each with a TLB miss otherwise. It yields after each block, whose copy takes up to a millisecond.
+// small objects, each with a TLB miss otherwise. It yields after each maxAdviceBytes.
 func CollapseHeap(ctx context.Context) {
 	maps, _ := os.ReadFile("/proc/self/maps")
 	for line := range strings.Lines(string(maps)) {
@@ -37,19 +37,28 @@ func CollapseHeap(ctx context.Context) {
 	}
 }
 
+// collapseResidentBlocks makes one system call for consecutive blocks.
 func collapseResidentBlocks(ctx context.Context, start, end uintptr) {
 	states := make([]byte, HugePageBytes/os.Getpagesize())
-	for block := (start + HugePageBytes - 1) &^ (HugePageBytes - 1); block+HugePageBytes <= end; block += HugePageBytes {
-		if preempt.Yield(ctx) != nil {
-			return
+	start, end = (start+HugePageBytes-1)&^(HugePageBytes-1), end&^(HugePageBytes-1)
+	for start < end && preempt.Yield(ctx) == nil {
+		runEnd := start
+		for runEnd < min(start+maxAdviceBytes, end) && isMostlyResident(runEnd, states) {
+			runEnd += HugePageBytes
 		}
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, block, HugePageBytes, uintptr(unsafe.Pointer(&states[0])))
-		absentCount := 0
-		for _, state := range states {
-			absentCount += int(^state & 1)
+		if runEnd > start {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, runEnd-start, unix.MADV_COLLAPSE)
 		}
-		if errno == 0 && absentCount <= len(states)/maxAbsentRatio {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, block, HugePageBytes, unix.MADV_COLLAPSE)
-		}
+		start = max(runEnd, start+HugePageBytes)
 	}
+}
+
+// isMostlyResident overwrites states, which has an element for each page of block.
+func isMostlyResident(block uintptr, states []byte) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, block, HugePageBytes, uintptr(unsafe.Pointer(&states[0])))
+	absentCount := 0
+	for _, state := range states {
+		absentCount += int(^state & 1)
+	}
+	return errno == 0 && absentCount <= len(states)/maxAbsentRatio
 }

@@ -7,6 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxAdviceBytes bounds one system call. Each MADV_COLLAPSE interrupts the other processors to drain their page lists,
+// even if the range is already in huge pages (journal/search/restart-cost.md).
+const maxAdviceBytes = 16 * HugePageBytes
+
 // adviseRange applies advice to each block of blockBytes that overlaps data, in steps that hold the
 // address space lock briefly. The blocks may extend past data, so the advice must preserve contents.
 func adviseRange(data []byte, blockBytes uintptr, advice int) {
@@ -15,8 +19,8 @@ func adviseRange(data []byte, blockBytes uintptr, advice int) {
 	}
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
 	end := (start + uintptr(len(data)) + blockBytes - 1) &^ (blockBytes - 1)
-	for start &^= blockBytes - 1; start < end; start += HugePageBytes {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(end-start, HugePageBytes), uintptr(advice))
+	for start &^= blockBytes - 1; start < end; start += maxAdviceBytes {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(end-start, maxAdviceBytes), uintptr(advice))
 	}
 }
 
