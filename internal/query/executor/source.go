@@ -89,18 +89,33 @@ func (s *source) matchesLiveRow(row uint32) bool {
 
 // MatchRows implements ivf.IndexedFilter. Each loop leaves the cache misses of its rows independent of each other.
 func (s *source) MatchRows(rows []uint32) (mask uint64) {
-	hasFilter := s.hasKeys || s.executor.program != nil
-	for index := 0; hasFilter && index < len(rows); index++ {
-		s.selection.PrefetchRow(rows[index])
+	if !s.hasKeys && s.executor.program == nil {
+		return s.maskLiveRows(rows)
 	}
+	for _, row := range rows {
+		s.selection.PrefetchRow(row)
+	}
+	mask = s.maskLiveRows(rows)
+	for rest := mask; rest != 0; rest &= rest - 1 {
+		if index := bits.TrailingZeros64(rest); !s.matchesLiveRow(rows[index]) {
+			mask &^= 1 << index
+		}
+	}
+	return mask
+}
+
+// MatchCandidates implements ivf.IndexedFilter.
+func (s *source) MatchCandidates(rows []uint32) uint64 {
+	if s.hasKeys || s.selection.AreCandidatesExact() {
+		return s.maskLiveRows(rows)
+	}
+	return s.MatchRows(rows)
+}
+
+func (s *source) maskLiveRows(rows []uint32) (mask uint64) {
 	for index, row := range rows {
 		if s.isLive(row) {
 			mask |= 1 << (index % 64)
-		}
-	}
-	for rest := mask; hasFilter && rest != 0; rest &= rest - 1 {
-		if index := bits.TrailingZeros64(rest); !s.matchesLiveRow(rows[index]) {
-			mask &^= 1 << index
 		}
 	}
 	return mask

@@ -154,6 +154,9 @@ func (s *Selection) AppendCandidates(rows []uint32) []uint32 {
 	return s.appendScannedRows(s.appendIndexedCandidates(rows, leader), leader.indexedRowCount)
 }
 
+// AreCandidatesExact reports whether every row that AppendCandidates appends matches.
+func (s *Selection) AreCandidatesExact() bool { return s.getLeader() == nil || s.isLeaderSufficient() }
+
 // EstimateMaskedCount approximates the number of rows that MaskRows passes. It returns -1 if that is every row.
 func (s *Selection) EstimateMaskedCount() int {
 	leader := s.getLeader()

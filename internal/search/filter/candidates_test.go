@@ -33,6 +33,7 @@ func requireConsistentCandidates(t *testing.T, program *Program, table *Table, e
 			}
 		}
 		slices.Sort(candidates)
+		require.True(t, !selection.AreCandidatesExact() || slices.Equal(expected, candidates), text)
 		require.Len(t, slices.Compact(slices.Clone(candidates)), len(candidates), text)
 		require.False(
 			t,

@@ -181,8 +181,10 @@ func (s *Searcher) filterCandidates(batch []candidate) []candidate {
 
 // matchRows returns a bit for each of 1 to 64 rows of a source, which is set if the row matches.
 func (s *Searcher) matchRows(source uint32, rows []uint32) (mask uint64) {
-	if indexed := s.states[source].filter; indexed != nil {
-		return indexed.MatchRows(rows)
+	if state := &s.states[source]; state.isListed {
+		return state.filter.MatchCandidates(rows)
+	} else if state.filter != nil {
+		return state.filter.MatchRows(rows)
 	}
 	filter := s.sources[source].Filter
 	for index, row := range rows {

@@ -194,7 +194,7 @@ func (s *Searcher) queueBufferedRows(probed *probedSource) {
 		for offset, index := range rows {
 			rows[offset] = probed.listedRows[index]
 		}
-		for mask := probed.filter.MatchRows(rows); mask != 0; mask &= mask - 1 {
+		for mask := probed.filter.MatchCandidates(rows); mask != 0; mask &= mask - 1 {
 			s.rows = append(s.rows, rows[bits.TrailingZeros64(mask)])
 		}
 	}

@@ -160,3 +160,11 @@ func (f *indexedFilter) MatchRows(rows []uint32) (mask uint64) {
 	}
 	return mask
 }
+
+// MatchCandidates panics for another row, which the executor would accept without a test.
+func (f *indexedFilter) MatchCandidates(rows []uint32) uint64 {
+	if slices.ContainsFunc(rows, func(row uint32) bool { return !f.isCandidate[row] }) {
+		panic("MatchCandidates has a row that is no candidate")
+	}
+	return f.MatchRows(rows)
+}
