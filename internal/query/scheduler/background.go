@@ -50,6 +50,9 @@ func (b *Background) Yield(ctx context.Context) error {
 	for ; now < windowStart && s.isBusy(now); now = s.ReadClock() {
 		time.Sleep(min(timeSlice, windowStart-now))
 	}
+	for ; s.host.shouldPause(now) && ctx.Err() == nil; now = s.ReadClock() {
+		time.Sleep(timeSlice)
+	}
 	// The work of many replicas can occupy every processor.
 	if now-time.Duration(s.backgroundPollTime.Load()) >= timeSlice {
 		s.backgroundPollTime.Store(int64(now))

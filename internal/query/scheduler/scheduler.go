@@ -56,6 +56,7 @@ type Scheduler struct {
 	goroutines  goroutinePool
 	// backgroundPollTime is when background work last polled the network.
 	backgroundPollTime atomic.Int64
+	host               hostMeter
 
 	mutex sync.Mutex
 	// runningCount is the number of occupied slots.

@@ -74,6 +74,7 @@ func New(env *node.Env) node.Component {
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))
+	c.scheduler.SetSaturationProbe(scheduler.NewSaturationProbe())
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
 	c.budget = memory.NewBudget()

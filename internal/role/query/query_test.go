@@ -104,6 +104,8 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 			Clock:   func() time.Duration { return time.Since(started) },
 		})
 		f.component = New(env).(*component)
+		// The host's load is independent of the bubble's clock.
+		f.component.scheduler.SetSaturationProbe(nil)
 		configure(f.component)
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _ = f.component.Run(ctx) }()
