@@ -1027,8 +1027,10 @@ type ReplicaAssignment struct {
 	GroupId uint64 `protobuf:"fixed64,6,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If set, collection is that of the earlier element of NodeDirective.replicas at this index.
 	CollectionSourceIndex *uint32 `protobuf:"varint,7,opt,name=collection_source_index,json=collectionSourceIndex,proto3,oneof" json:"collection_source_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// No replica serves the shard, so its reads wait for this one's load.
+	IsUnserved    bool `protobuf:"varint,20,opt,name=is_unserved,json=isUnserved,proto3" json:"is_unserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaAssignment) Reset() {
@@ -1108,6 +1110,13 @@ func (x *ReplicaAssignment) GetCollectionSourceIndex() uint32 {
 		return *x.CollectionSourceIndex
 	}
 	return 0
+}
+
+func (x *ReplicaAssignment) GetIsUnserved() bool {
+	if x != nil {
+		return x.IsUnserved
+	}
+	return false
 }
 
 type FilterUses struct {
@@ -2716,7 +2725,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15coordinator_addresses\x184 \x03(\tR\x14coordinatorAddresses\x12G\n" +
 	"\x12effort_calibration\x18< \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12\x1d\n" +
 	"\n" +
-	"is_ejected\x185 \x01(\bR\tisEjected\"\xea\x02\n" +
+	"is_ejected\x185 \x01(\bR\tisEjected\"\x8b\x03\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -2727,7 +2736,9 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vfilter_uses\x18\x05 \x01(\v2\x11.segue.FilterUsesR\n" +
 	"filterUses\x12\x19\n" +
 	"\bgroup_id\x18\x06 \x01(\x06R\agroupId\x12;\n" +
-	"\x17collection_source_index\x18\a \x01(\rH\x00R\x15collectionSourceIndex\x88\x01\x01B\x1a\n" +
+	"\x17collection_source_index\x18\a \x01(\rH\x00R\x15collectionSourceIndex\x88\x01\x01\x12\x1f\n" +
+	"\vis_unserved\x18\x14 \x01(\bR\n" +
+	"isUnservedB\x1a\n" +
 	"\x18_collection_source_index\"2\n" +
 	"\n" +
 	"FilterUses\x12$\n" +

@@ -77,6 +77,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 					Manifest:   manifest,
 					FilterUses: uses,
 					GroupId:    step / 100,
+					IsUnserved: step/30%2 == 0,
 				}
 				next.Replicas = append(next.Replicas, assignments[collection][shard])
 			}
@@ -100,7 +101,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 17, &seguepb.ReplicaAssignment{}: 7,
+		&seguepb.NodeDirective{}: 17, &seguepb.ReplicaAssignment{}: 8,
 		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()

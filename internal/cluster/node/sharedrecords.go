@@ -21,6 +21,7 @@ func ShareCollectionRecords(encoded *seguepb.NodeDirective) {
 				BaseCollectionId:      assignment.GetBaseCollectionId(),
 				FilterUses:            assignment.GetFilterUses(),
 				GroupId:               assignment.GetGroupId(),
+				IsUnserved:            assignment.GetIsUnserved(),
 			}
 		} else if record != nil {
 			sourceIndexes[record] = uint32(index)

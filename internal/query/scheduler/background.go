@@ -26,6 +26,7 @@ const (
 type Background struct {
 	scheduler *Scheduler
 	ordinal   atomic.Uint32
+	isUrgent  atomic.Bool
 }
 
 // NewBackground returns a Background without a turn.
@@ -33,6 +34,9 @@ func (s *Scheduler) NewBackground() *Background { return &Background{scheduler: 
 
 // SetOrdinal sets the replica's position, from 1, among those that take turns. With 0, the work takes no turns.
 func (b *Background) SetOrdinal(ordinal uint32) { b.ordinal.Store(ordinal) }
+
+// SetUrgent exempts the work from the pauses on a saturated host, while reads of its shard wait for it.
+func (b *Background) SetUrgent(isUrgent bool) { b.isUrgent.Store(isUrgent) }
 
 // WrapContext returns a context for which preempt.Yield calls b.Yield.
 func (b *Background) WrapContext(ctx context.Context) context.Context {
@@ -50,7 +54,7 @@ func (b *Background) Yield(ctx context.Context) error {
 	for ; now < windowStart && s.isBusy(now); now = s.ReadClock() {
 		time.Sleep(min(timeSlice, windowStart-now))
 	}
-	for ; s.host.shouldPause(now) && ctx.Err() == nil; now = s.ReadClock() {
+	for ; !b.isUrgent.Load() && s.host.shouldPause(now) && ctx.Err() == nil; now = s.ReadClock() {
 		time.Sleep(timeSlice)
 	}
 	// The work of many replicas can occupy every processor.

@@ -28,6 +28,17 @@ func TestBackgroundWorkPausesOnASaturatedHostForAsLongAsItHasRun(t *testing.T) {
 	})
 }
 
+func TestUrgentBackgroundWorkIgnoresTheHost(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		node := New(t.Context(), 4)
+		node.SetSaturationProbe(func() bool { return true })
+		background := node.NewBackground()
+		background.SetUrgent(true)
+		share, _ := runBackground(t, background, new(atomic.Int64))
+		assert.InDelta(t, 1, share, 0.01)
+	})
+}
+
 func TestSaturationFollowsTheRunnableThreads(t *testing.T) {
 	assert.Equal(t, 27, parseRunnableCount([]byte("10.42 3.10 1.00 27/1523 9259\n")))
 	assert.Zero(t, parseRunnableCount(nil))

@@ -16,8 +16,14 @@ const (
 	sharedUseTimeout = 10 * time.Minute
 )
 
-// SetSharedUses sets the uses that the coordinator has from all nodes.
-func (r *Replica) SetSharedUses(shared *seguepb.FilterUses) { r.sharedUses.Store(shared) }
+// SetSharedUses sets the uses that the coordinator has from all nodes. If isUnserved is set, no peer answers the
+// reads meanwhile, so a load does not wait for the copies of their columns.
+func (r *Replica) SetSharedUses(shared *seguepb.FilterUses, isUnserved bool) {
+	if isUnserved {
+		shared = nil
+	}
+	r.sharedUses.Store(shared)
+}
 
 // getPeerUseTime returns at most the time at which a search of any node has last used a field.
 func (r *Replica) getPeerUseTime(fieldID uint32) time.Time {

@@ -28,17 +28,18 @@ func (s *scheduler) mergeFilterUsesLocked(report *seguepb.NodeReport, now time.T
 	return isChanged
 }
 
-// updateIndexHintsLocked replaces the shard's assignment if its filter uses or its nodes have changed.
+// updateIndexHintsLocked replaces the shard's assignment if its filter uses, its nodes or its availability have changed.
 func (s *scheduler) updateIndexHintsLocked(shard *shardState) {
 	var groupID uint64
 	for _, id := range s.replicas[shard.key] {
 		groupID += xxhash.Sum64String(id)
 	}
 	previous, uses := shard.assignment, s.collections[shard.key.CollectionID].filterUses
-	if previous.GetGroupId() != groupID || previous.GetFilterUses() != uses {
+	isUnserved := len(shard.route.GetAddresses()) == 0
+	if previous.GetGroupId() != groupID || previous.GetFilterUses() != uses || previous.GetIsUnserved() != isUnserved {
 		shard.assignment = &seguepb.ReplicaAssignment{
 			Collection: previous.GetCollection(), ShardId: previous.GetShardId(), Manifest: previous.GetManifest(),
-			FilterUses: uses, GroupId: groupID,
+			FilterUses: uses, GroupId: groupID, IsUnserved: isUnserved,
 		}
 	}
 }

@@ -38,3 +38,22 @@ func TestRestartedNodeReceivesTheFilterUsesOfItsPeersAndItsShardGroup(t *testing
 		require.Equal(c, replicas[0].GetGroupId(), replicas[1].GetGroupId())
 	})
 }
+
+func TestAssignmentStatesWhetherAnyReplicaServesTheShard(t *testing.T) {
+	runSimulation(t, Config{ReplicaCount: 2}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		waitForAssignment := func(isUnserved bool) {
+			c.waitUntil("query-0 has the expected is_unserved", func() bool {
+				replicas := c.getDirective("query-0").GetReplicas()
+				return len(replicas) == 1 && replicas[0].GetIsUnserved() == isUnserved
+			})
+		}
+		waitForAssignment(false)
+		c.runLocked(func() { c.nodes["query-0"].isStale = true })
+		time.Sleep(5 * time.Second)
+		waitForAssignment(false)
+		c.stopNode("query-1")
+		waitForAssignment(true)
+	})
+}

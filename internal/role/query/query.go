@@ -152,7 +152,8 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			ordinal = ordinals[index]
 		}
 		held.background.SetOrdinal(ordinal)
-		held.shard.SetSharedUses(assignment.GetFilterUses())
+		held.background.SetUrgent(assignment.GetIsUnserved())
+		held.shard.SetSharedUses(assignment.GetFilterUses(), assignment.GetIsUnserved())
 		held.index.SetGroup(held.shard, assignment.GetGroupId())
 		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
 		replicas[key] = held

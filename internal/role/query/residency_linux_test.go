@@ -54,11 +54,12 @@ func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
 			return report.GetFilterUses()[collectionID]
 		}
 		// restartReplica reports whether the keys are resident in the first view of a new replica.
-		restartReplica := func(uses *seguepb.FilterUses) (isResident bool) {
+		restartReplica := func(uses *seguepb.FilterUses, isUnserved bool) (isResident bool) {
 			f.component.ApplyDirective(&seguepb.NodeDirective{})
 			time.Sleep(time.Minute)
 			require.Zero(f.t, f.component.env.Cache.GetResidency().GetResidentBytes())
 			assignment := &seguepb.ReplicaAssignment{Collection: f.collection, Manifest: manifest, FilterUses: uses}
+			assignment.IsUnserved = isUnserved
 			f.component.ApplyDirective(&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{assignment}})
 			for f.getReplica().shard.GetEndSequence() == 0 {
 				time.Sleep(time.Millisecond)
@@ -67,7 +68,7 @@ func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
 			defer view.Release()
 			return view.FindResidentColumns(0)&keyColumn != 0
 		}
-		require.False(f.t, restartReplica(nil))
+		require.False(f.t, restartReplica(nil, false))
 		require.Nil(f.t, reportUses())
 
 		view, _ := f.getReplica().shard.AcquireView()
@@ -75,10 +76,11 @@ func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
 		view.Release()
 		uses := reportUses()
 		require.Len(f.t, uses.GetUses(), 1)
-		require.True(f.t, restartReplica(uses))
+		require.False(f.t, restartReplica(uses, true), "reads wait for the load")
+		require.True(f.t, restartReplica(uses, false))
 		require.Nil(f.t, reportUses(), "a replica without searches must not extend the use")
 
 		time.Sleep(10 * time.Minute)
-		require.False(f.t, restartReplica(uses), "the use has expired")
+		require.False(f.t, restartReplica(uses, false), "the use has expired")
 	})
 }
