@@ -188,11 +188,11 @@ var defects = []defect{
 	},
 	{
 		name: "delete-by-filter-has-no-condition", path: "internal/storage/wal/admission.go",
-		original: "	admitted, response := t.enqueueRequest(request, candidate, conflict)\n",
+		original: "	admitted, response := t.enqueueRequest(message, candidate, conflict)\n",
 		replacement: `	if request.DependsOnRead && len(request.Append.Records) > 0 {
 		conflict = nil
 	}
-	admitted, response := t.enqueueRequest(request, candidate, conflict)
+	admitted, response := t.enqueueRequest(message, candidate, conflict)
 `,
 		expectedRules: []history.Rule{history.RuleCallOrder},
 	},

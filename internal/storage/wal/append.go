@@ -157,17 +157,9 @@ func (l *logClient) sendAttempts(
 		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
+		callContext := request.getAttemptOptions().addHeaders(ctx)
 		response, err := callOwner(
-			request.addAttemptHeaders(
-				ctx,
-			),
-			l,
-			route,
-			timeout,
-			seguepb.LogClient.AppendIf,
-			message,
-			grpc.Peer(&receiver),
-		)
+			callContext, l, route, timeout, seguepb.LogClient.AppendIf, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())
 		switch response.GetOutcome() {
 		case seguepb.AppendOutcome_APPEND_OUTCOME_BACKPRESSURE:

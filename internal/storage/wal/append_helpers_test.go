@@ -62,7 +62,11 @@ func (o *testOwner) appendMixedChunk(id chunk.RequestID) (sequence uint64) {
 	}
 	message := request.encodeMessage()
 	message.Append.SeenSequence = term.getEnd()
-	response, err := term.appendRecords(o.cluster.ctx, message, getRecordsSize(message.Append.Records))
+	response, err := term.appendRecords(
+		o.cluster.ctx,
+		&appendAttempt{AppendIfRequest: message},
+		getRecordsSize(message.Append.Records),
+	)
 	require.NoError(o.cluster, err)
 	require.Equal(o.cluster, seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED, response.GetOutcome())
 	return response.GetSequence()

@@ -11,8 +11,6 @@ import (
 // so the replica's node also tells the log's owner, which then refuses the writes of the whole log.
 
 const (
-	// backpressureHeader is the gRPC metadata of such a read index request.
-	backpressureHeader = "segue-replica-full"
 	// A request lasts for backpressureDuration, and is repeated every backpressureInterval.
 	backpressureDuration = 3 * time.Second
 	backpressureInterval = 500 * time.Millisecond
@@ -28,14 +26,14 @@ func (c *Client) RequestBackpressure(log uint32) {
 		return
 	}
 	go func() {
-		ctx, request := addNumericHeader(c.ctx, backpressureHeader, 1), &seguepb.LogRequest{Log: log}
+		ctx, request := backpressureHeader.addIf(c.ctx, true), &seguepb.LogRequest{Log: log}
 		// The next call repeats a failed request.
 		_, _ = callOwner(ctx, state, state.route.Load(), controlTimeout, seguepb.LogClient.GetReadIndex, request)
 	}()
 }
 
 func (t *term) recordBackpressureRequest(ctx context.Context) {
-	if _, isRequested := findNumericHeader(ctx, backpressureHeader); isRequested {
+	if backpressureHeader.isSet(ctx) {
 		t.owned.backpressureEndTime.Store(int64(t.config.Clock() + backpressureDuration))
 	}
 }

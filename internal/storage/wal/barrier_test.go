@@ -108,7 +108,7 @@ func TestNameIsCheckedUnderTheAdmissionMutex(t *testing.T) {
 		require.NoError(c, owner.directory.refreshUnlessAccepted(c.ctx, testAlias, message.Append.Records))
 		c.setAlias(testCollection + 1)
 		c.runBarrier()
-		_, response := owner.findTerm(testLog).admitRequest(c.ctx, message, 1)
+		_, response := owner.findTerm(testLog).admitRequest(c.ctx, &appendAttempt{AppendIfRequest: message}, 1)
 		require.Equal(c, seguepb.AppendOutcome_APPEND_OUTCOME_COLLECTION_DROPPED, response.GetOutcome())
 	})
 }

@@ -17,10 +17,6 @@ import (
 const (
 	// batchPartBytes keeps a response within the largest pooled buffer of gRPC.
 	batchPartBytes = 1<<20 - 1<<10
-	// These are gRPC metadata of ReadTail, as in d58eb88. A local owner returns whole batches, because its records
-	// are not copied.
-	acceptsPartsHeader = "segue-accepts-parts"
-	partOffsetHeader   = "segue-part-offset"
 )
 
 // limitBatch returns a batch with at most tailBatchBytes of data. Only the last chunk of batch may exceed them.
@@ -97,7 +93,7 @@ func (l *logClient) readBatchParts(
 func (l *logClient) readPart(
 	ctx context.Context, selector *seguepb.LogSelector, batch *seguepb.LogBatch, offset, byteCount uint64,
 ) error {
-	part, err := l.readTail(addNumericHeader(ctx, partOffsetHeader, offset), &seguepb.ReadTailRequest{
+	part, err := l.readTail(partOffsetHeader.addValue(ctx, offset), &seguepb.ReadTailRequest{
 		Log: l.bucket.log, Selector: selector, FromSequence: batch.FromSequence, EndSequence: batch.EndSequence,
 	})
 	if err != nil {

@@ -8,13 +8,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/format/chunk"
 )
 
 // A chain is several ordinary appends, in which each row is computed from the previous one of its key. An owner admits
@@ -30,21 +28,20 @@ func (c *Client) AppendChain(ctx context.Context, head *Request, successors []*R
 		return 0
 	}
 	head.tokenDelay = time.Since(head.tokenReceiptTime)
-	ctx = head.addAttemptHeaders(ctx)
+	options := head.getAttemptOptions()
 	requests, chain, byteCount := append([]*Request{head}, successors...), &seguepb.AppendBatchRequest{}, 0
 	for _, request := range requests {
 		message := request.encodeMessage()
 		request.prepareAttempt(message, ownerStatus)
 		if request != head {
 			message.Token, message.CanOmitRows = head.token, false
-			if request.MarkerID != (chunk.RequestID{}) {
-				ctx = metadata.AppendToOutgoingContext(ctx, markerHeader, string(request.MarkerID[:]))
-			}
+			options.addMarker(request)
 		}
 		chain.Requests = append(chain.Requests, message)
 		byteCount += getRecordsSize(message.Append.Records)
 	}
 	route, timeout := state.route.Load(), appendAttemptTimeout+getTransferDuration(byteCount, minBytesPerSecond)
+	ctx = options.addHeaders(ctx)
 	var receiver peer.Peer
 	response, err := callOwner(ctx, state, route, timeout, seguepb.LogClient.AppendChain, chain, grpc.Peer(&receiver))
 	c.storeStatus(route, response.GetStatus())
@@ -91,7 +88,7 @@ func (s *Server) AppendChain(
 	}
 	// The head is admitted, or reserves its keys, as if it wrote those of the whole chain.
 	head.KeyHashes = listChainKeys(requests)
-	pending, headResponse := term.admitAttempt(ctx, head, getRecordsSize(head.Append.Records))
+	pending, headResponse := term.admitAttempt(ctx, decodeAttempt(ctx, head), getRecordsSize(head.Append.Records))
 	response.Results[0].Response = headResponse
 	var admitted []*pendingAppend
 	if pending != nil {

@@ -7,8 +7,6 @@ import (
 	"iter"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -18,12 +16,6 @@ import (
 // It is a request ID without records, which chunks, checkpoints and archives store like any other.
 
 const (
-	// noticeHeader is the gRPC metadata of a notice.
-	noticeHeader = "segue-delivery-notice"
-	// undeliveredHeader makes a lookup by prefix prefer a request without a notice.
-	undeliveredHeader = "segue-undelivered-lookup"
-	// markerHeader has the MarkerID of a request.
-	markerHeader = "segue-marker-bin"
 	// noticeCommitDelay is how long a notice waits for the chunk of a write. An earlier chunk of its own would delay
 	// the next write of a sequential caller.
 	noticeCommitDelay = 2 * time.Second
@@ -63,7 +55,8 @@ func (c *Client) SendNotice(ctx context.Context, notice *Request) {
 	if c.AcquireToken(ctx, notice) != nil {
 		return
 	}
-	if _, err := c.AppendIf(addNumericHeader(ctx, noticeHeader, 1), notice); err == nil {
+	notice.operation = operationNotice
+	if _, err := c.AppendIf(ctx, notice); err == nil {
 		c.getLog(notice.Log).retainNotice(notice)
 	}
 }
@@ -79,7 +72,7 @@ func (c *Client) waitForUnsentNotices() {
 // delivery notice does not arrive. It logs nothing. Every error matches ErrNotLogged.
 func (c *Client) HasRequestPrefix(ctx context.Context, request *Request) (bool, error) {
 	lookup := Request{Log: request.Log, ID: request.ID, CollectionID: request.CollectionID, MatchesIDPrefix: true}
-	latestSequence, isLogged, err := c.findSequence(ctx, new(lookup))
+	latestSequence, isLogged, err := c.findSequence(ctx, new(lookup), operationAppend)
 	if err != nil || !isLogged {
 		return false, err
 	}
@@ -105,7 +98,7 @@ func (c *Client) listUndelivered(
 	return func(yield func(*Request, error) bool) {
 		for previousID := (chunk.RequestID{}); ; {
 			logged := lookup
-			sequence, isLogged, err := c.findSequence(addNumericHeader(ctx, undeliveredHeader, 1), &logged)
+			sequence, isLogged, err := c.findSequence(ctx, &logged, operationFindUndelivered)
 			if err != nil {
 				yield(nil, err)
 			}
@@ -126,7 +119,7 @@ func (c *Client) waitForNotice(ctx context.Context, logged *Request) (isDelivere
 		if isDelivered, err := c.FindRequest(ctx, notice); err != nil || isDelivered || !logged.NeedsDeliveryNotice {
 			return isDelivered, err
 		}
-		isPending, err := c.FindRequest(addNumericHeader(ctx, pendingResponseHeader, findPendingResponse), notice)
+		_, isPending, err := c.findSequence(ctx, notice, operationFindPendingResponse)
 		if err != nil || isExpired && !isPending || !syncutil.Sleep(ctx, delay) {
 			return false, err
 		}
@@ -140,7 +133,7 @@ func (c *Client) waitForNotice(ctx context.Context, logged *Request) (isDelivere
 // nothing. With a CollectionName that the collection has lost, the owner first learns of that change. Every error
 // matches ErrNotLogged.
 func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error) {
-	_, isLogged, err := c.findSequence(ctx, request)
+	_, isLogged, err := c.findSequence(ctx, request, operationAppend)
 	return isLogged, err
 }
 
@@ -150,10 +143,12 @@ func (r *Request) makeLookupAttempt() *Request {
 	return lookup
 }
 
-// findSequence is FindRequest, and also returns the sequence of the request's chunk.
-func (c *Client) findSequence(ctx context.Context, request *Request) (sequence uint64, isLogged bool, err error) {
+// findSequence is FindRequest with an operation, and also returns the sequence of the request's chunk.
+func (c *Client) findSequence(
+	ctx context.Context, request *Request, operation attemptOperation,
+) (sequence uint64, isLogged bool, err error) {
 	lookup := request.makeLookupAttempt()
-	lookup.CollectionName = request.CollectionName
+	lookup.CollectionName, lookup.operation = request.CollectionName, operation
 	sequence, err = c.AppendIf(ctx, lookup)
 	// An owner looks for the ID before it checks its limits.
 	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrBackpressure) {
@@ -164,14 +159,8 @@ func (c *Client) findSequence(ctx context.Context, request *Request) (sequence u
 	return sequence, err == nil, nil
 }
 
-// lookUpUndelivered returns nil unless request is a lookup with undeliveredHeader, and its prefix is logged.
-func (t *term) lookUpUndelivered(ctx context.Context, request *seguepb.AppendIfRequest) *seguepb.AppendResponse {
-	if len(request.Append.Records) > 0 {
-		return nil
-	}
-	if _, hasHeader := findNumericHeader(ctx, undeliveredHeader); !hasHeader {
-		return nil
-	}
+// lookUpUndelivered returns nil unless the prefix of request is logged.
+func (t *term) lookUpUndelivered(request *seguepb.AppendIfRequest) *seguepb.AppendResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	logged, isLogged := t.requests.findUndelivered(chunk.RequestID(request.Append.RequestId))
@@ -197,15 +186,6 @@ func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 		t.requests.indexRequests(chunkRequests{sequence: t.tail.getEnd(), ids: []chunk.RequestID{id}})
 	}
 	return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED}
-}
-
-// addMarkers precedes the admission of a request, so no chunk has the request before its marker.
-func (t *term) addMarkers(ctx context.Context) {
-	for _, marker := range metadata.ValueFromIncomingContext(ctx, markerHeader) {
-		if len(marker) == len(chunk.RequestID{}) {
-			t.addNotice(chunk.RequestID([]byte(marker)))
-		}
-	}
 }
 
 // takeNotices removes the notices for the next chunk.

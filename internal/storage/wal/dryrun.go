@@ -9,8 +9,7 @@ import (
 )
 
 // A dry run is an attempt that reserves its keys and is never logged. Its message has a token of no term, so every
-// owner answers with a conflict. These headers have its real token.
-const dryRunTermHeader, dryRunCountHeader = "segue-dry-run-term", "segue-dry-run-count"
+// owner answers with a conflict. Its options have the real token.
 
 // failedDryRunSequence is the Sequence of the response to a dry run whose real token conflicts.
 const failedDryRunSequence = 1
@@ -30,16 +29,6 @@ func (c *Client) ReserveKeys(ctx context.Context, request *Request) error {
 		return request.wrapFailure(fmt.Errorf("%w: reserve keys: %s", ErrNotLogged, err.Error()))
 	}
 	return err
-}
-
-// findDryRunToken returns nil if the attempt of ctx is no dry run.
-func findDryRunToken(ctx context.Context) *seguepb.AppendToken {
-	term, isDryRun := findNumericHeader(ctx, dryRunTermHeader)
-	if !isDryRun {
-		return nil
-	}
-	admittedCount, _ := findNumericHeader(ctx, dryRunCountHeader)
-	return &seguepb.AppendToken{Term: term, AdmittedCount: admittedCount}
 }
 
 // makeDryRunResponse returns the response to a dry run. conflict is that of its real token, or nil.

@@ -258,7 +258,7 @@ func (f *feed) receiveBatches(
 	for _, consumer := range consumers {
 		request.Selectors = append(request.Selectors, consumer.selector)
 	}
-	ctx = addNumericHeader(ctx, maxPushBytesHeader, f.log.getMaxPushBytes())
+	ctx = maxPushBytesHeader.addValue(ctx, f.log.getMaxPushBytes())
 	stream, err := owner.Follow(ctx, request, grpc.MaxCallRecvMsgSize(MaxMessageBytes))
 	if err != nil {
 		return 0, err

@@ -21,21 +21,21 @@ const lostIDsReloadInterval = 500 * time.Millisecond
 
 // mayRepeatLostRequest reports whether request must be refused because the table lacks IDs. It follows
 // waitForRequestIDs.
-func (t *term) mayRepeatLostRequest(ctx context.Context, request *seguepb.AppendIfRequest) bool {
-	if !request.Append.Retry || syncutil.IsClosed(t.resendWindowComplete) || t.isDecidedWithoutLostIDs(ctx, request) {
+func (t *term) mayRepeatLostRequest(ctx context.Context, request *appendAttempt) bool {
+	if !request.Append.Retry || syncutil.IsClosed(t.resendWindowComplete) || t.isDecidedWithoutLostIDs(request) {
 		return false
 	}
 	syncutil.SleepOrWake(ctx, recoveryWaitTimeout, t.resendWindowComplete)
 	return !syncutil.IsClosed(t.resendWindowComplete)
 }
 
-func (t *term) isDecidedWithoutLostIDs(ctx context.Context, request *seguepb.AppendIfRequest) bool {
+func (t *term) isDecidedWithoutLostIDs(request *appendAttempt) bool {
 	// A sole sender's earlier attempts follow its seen sequence, and admission refuses one below the table's start.
-	if _, hasSingleSender := findNumericHeader(ctx, singleSenderHeader); hasSingleSender {
+	if request.hasSingleSender {
 		return true
 	}
 	// A request with this prefix and a delivery notice can hide a lost one without a notice.
-	if _, isUndeliveredLookup := findNumericHeader(ctx, undeliveredHeader); isUndeliveredLookup {
+	if request.operation == operationFindUndelivered {
 		return false
 	}
 	t.mutex.Lock()

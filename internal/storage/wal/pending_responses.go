@@ -13,10 +13,6 @@ import (
 // announces that periodically, so that a lookup can tell a slow equal write from one whose connection has ended.
 
 const (
-	// pendingResponseHeader has the operation of a request without records that has the ID of a notice.
-	pendingResponseHeader                   = "segue-pending-response"
-	addPendingResponse, findPendingResponse = 1, 2
-
 	announcementInterval = noticeWaitTimeout / 4
 	// announcementPeriod is the least time for which an owner keeps an announcement, and half of the longest.
 	announcementPeriod = announcementInterval + maxRetryDelay/4
@@ -36,14 +32,14 @@ func (c *Client) AnnouncePendingResponse(request *Request, isPending func() bool
 		for isRunning := true; isRunning && isPending(); isRunning = syncutil.Sleep(c.ctx, announcementInterval) {
 			ctx, cancel := context.WithTimeout(c.ctx, noticeWaitTimeout)
 			// The next announcement repeats a failed one.
-			_, _ = c.FindRequest(addNumericHeader(ctx, pendingResponseHeader, addPendingResponse), notice)
+			_, _, _ = c.findSequence(ctx, notice, operationAddPendingResponse)
 			cancel()
 		}
 	})
 }
 
 // accessPendingResponse answers LOGGED if noticeID is announced after the operation, and CONFLICT otherwise.
-func (t *term) accessPendingResponse(noticeID chunk.RequestID, operation uint64) *seguepb.AppendResponse {
+func (t *term) accessPendingResponse(noticeID chunk.RequestID, operation attemptOperation) *seguepb.AppendResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pending := &t.pendingResponses
@@ -54,7 +50,7 @@ func (t *term) accessPendingResponse(noticeID chunk.RequestID, operation uint64)
 		}
 		pending.periodIndex, pending.current = periodIndex, map[chunk.RequestID]bool{}
 	}
-	if operation == addPendingResponse {
+	if operation == operationAddPendingResponse {
 		pending.current[noticeID] = true
 	}
 	if !pending.current[noticeID] && !pending.previous[noticeID] {

@@ -73,7 +73,7 @@ func (l *logClient) readBatch(
 			}
 		}()
 		request := &seguepb.ReadTailRequest{Log: l.bucket.log, Selector: selector, FromSequence: from, EndSequence: end}
-		batch, err := l.readTail(addNumericHeader(ctx, acceptsPartsHeader, 1), request)
+		batch, err := l.readTail(acceptsPartsHeader.addIf(ctx, true), request)
 		if err != nil {
 			return nil, err
 		}

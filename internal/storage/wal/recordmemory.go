@@ -17,9 +17,7 @@ const (
 	// transferCopyCount counts gRPC's frames, their concatenation and the decoded records.
 	transferCopyCount = 3
 	tailReadBytes     = transferCopyCount * tailBatchBytes
-	// maxPushBytesHeader is gRPC metadata of Follow. The owner skips each larger batch.
-	maxPushBytesHeader = "segue-max-push-bytes"
-	minPushBytes       = 256 << 10
+	minPushBytes      = 256 << 10
 )
 
 var memoryMonitor memory.Monitor

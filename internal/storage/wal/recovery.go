@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/metadata"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/format/chunk"
 )
@@ -18,19 +16,17 @@ import (
 const (
 	// recoveryWaitTimeout is below appendAttemptTimeout, so an attempt that waits in vain gets a definite refusal.
 	recoveryWaitTimeout = 2 * time.Second
-	// singleSenderHeader is gRPC metadata. It states that no other process has sent the request's ID, so that its
-	// seen sequence holds for every attempt.
-	singleSenderHeader = "segue-single-sender"
 )
 
-// waitForRequestIDs reports whether the term has loaded every ID that an earlier attempt of request can have left.
-func (t *term) waitForRequestIDs(ctx context.Context, request *seguepb.AppendRequest) bool {
+// waitForRequestIDs reports whether the term has loaded every ID that an earlier attempt of the same request can have left.
+func (t *term) waitForRequestIDs(ctx context.Context, attempt *appendAttempt) bool {
+	request := attempt.Append
 	if !request.Retry || syncutil.IsClosed(t.resendWindowLoaded) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
 	defer cancel()
-	if len(metadata.ValueFromIncomingContext(ctx, singleSenderHeader)) > 0 {
+	if attempt.hasSingleSender {
 		syncutil.SleepOrWake(ctx, recoveryWaitTimeout, t.recovered)
 		t.mutex.Lock()
 		start := t.requests.start

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -29,8 +28,6 @@ const (
 	// restorationDelay is the time after a preview at which the owner stores the faulty chunks that it has in memory.
 	// A repair that follows its preview directly comes first, and reports them.
 	restorationDelay = time.Second
-	// planDigestHeader is the gRPC metadata with the result of digestLosses for the caller's plan.
-	planDigestHeader = "segue-repair-plan"
 )
 
 // replacement is the chunk that takes the key of a faulty one.
@@ -50,7 +47,7 @@ type replacement struct {
 // That call fails if it would lose other data than planned, and is not retried.
 func (c *Client) RepairLog(ctx context.Context, log uint32, plan []*seguepb.Damage) ([]*seguepb.Damage, error) {
 	state, request := c.getLog(log), &seguepb.RepairLogRequest{Log: log, Apply: len(plan) > 0}
-	ctx = metadata.AppendToOutgoingContext(ctx, planDigestHeader, digestLosses(plan))
+	ctx = planDigestHeader.addValue(ctx, digestLosses(plan))
 	for deadline := time.Now().Add(repairOwnerTimeout); ; {
 		route := state.route.Load()
 		response, err := callOwner(ctx, state, route, repairTimeout, seguepb.LogClient.RepairLog, request)
@@ -82,7 +79,7 @@ func digestLosses(damages []*seguepb.Damage) string {
 
 // checkPlan fails if damages has other losses than the plan of the call.
 func checkPlan(ctx context.Context, damages []*seguepb.Damage) error {
-	planned, actual := metadata.ValueFromIncomingContext(ctx, planDigestHeader), digestLosses(damages)
+	planned, actual := planDigestHeader.listValues(ctx), digestLosses(damages)
 	if len(planned) > 0 && actual != "" && actual != planned[0] {
 		return errors.New("the damage has changed since the plan, so no lost chunk is replaced")
 	}

@@ -3,7 +3,6 @@ package wal
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -15,18 +14,8 @@ import (
 const (
 	reservationTimeout       = 2 * time.Second
 	reservationTimeoutPerKey = 50 * time.Microsecond
-	// maxReservationTimeout bounds reservationTimeoutHeader. By default, a proxy waits that long for a PING.
+	// maxReservationTimeout bounds attemptOptions.reservationTimeout. By default, a proxy waits that long for a PING.
 	maxReservationTimeout = 10 * time.Second
-)
-
-// These headers are the gRPC metadata of an attempt with an uncached token.
-const (
-	// startTimeHeader has Request.StartTime in Unix nanoseconds.
-	startTimeHeader = "segue-start-time"
-	// blindHeader states that no read has followed the token.
-	blindHeader = "segue-blind"
-	// reservationTimeoutHeader has the nanoseconds that replace reservationTimeout for a slow client.
-	reservationTimeoutHeader = "segue-reservation-timeout"
 )
 
 // keyReservation delays later writes of a request's keys while its sender takes a new token, so that they cannot
@@ -50,10 +39,10 @@ func compareReservations(left, right *keyReservation) int {
 }
 
 // newReservation returns a reservation that is in no queue.
-func (r *reservationTable) newReservation(ctx context.Context, request *seguepb.AppendIfRequest) *keyReservation {
-	startTime, hasStartTime := findNumericHeader(ctx, startTimeHeader)
+func (r *reservationTable) newReservation(request *appendAttempt) *keyReservation {
+	startTime := request.startTime
 	// The parts of a blind write do not wait for each other, so its position need not depend on another clock.
-	if _, isBlind := findNumericHeader(ctx, blindHeader); isBlind || !hasStartTime {
+	if request.isBlind || startTime == 0 {
 		r.lastArrivalTime = max(uint64(time.Now().UnixNano()), r.lastArrivalTime) + 1
 		startTime = r.lastArrivalTime
 	}
@@ -92,17 +81,15 @@ func (r *reservationTable) findReservation(request *seguepb.AppendIfRequest) *ke
 }
 
 // reserveKeysLocked returns the request's reservation, without a timer. The caller holds t.keys.mutex.
-func (t *term) reserveKeysLocked(
-	ctx context.Context, r *reservationTable, request *seguepb.AppendIfRequest,
-) *keyReservation {
-	if reservation := r.findReservation(request); reservation != nil {
+func (t *term) reserveKeysLocked(r *reservationTable, request *appendAttempt) *keyReservation {
+	if reservation := r.findReservation(request.AppendIfRequest); reservation != nil {
 		reservation.stopTimer()
 		return reservation
 	}
 	if r.byRequest == nil {
 		r.byRequest, r.queues = map[chunk.RequestID]*keyReservation{}, map[keyHash][]*keyReservation{}
 	}
-	reservation := r.newReservation(ctx, request)
+	reservation := r.newReservation(request)
 	reservation.keyHashes, reservation.ended = slices.Clone(request.KeyHashes), make(chan struct{})
 	reservation.arrivalNumber, reservation.lastRevocation = t.takeAdmissionNumber(), r.lastRevocation
 	r.byRequest[reservation.requestID] = reservation
@@ -115,16 +102,9 @@ func (t *term) reserveKeysLocked(
 }
 
 // reserveKeysUntilTimeoutLocked is reserveKeysLocked with a timer that ends the reservation.
-func (t *term) reserveKeysUntilTimeoutLocked(
-	ctx context.Context,
-	r *reservationTable,
-	request *seguepb.AppendIfRequest,
-) {
-	reservation := t.reserveKeysLocked(ctx, r, request)
-	timeout := reservationTimeout
-	if requested, isRequested := findNumericHeader(ctx, reservationTimeoutHeader); isRequested {
-		timeout = min(time.Duration(requested), maxReservationTimeout)
-	}
+func (t *term) reserveKeysUntilTimeoutLocked(r *reservationTable, request *appendAttempt) {
+	reservation := t.reserveKeysLocked(r, request)
+	timeout := min(cmp.Or(request.reservationTimeout, reservationTimeout), maxReservationTimeout)
 	timeout += time.Duration(len(request.KeyHashes)/keyHashBytes) * reservationTimeoutPerKey
 	reservation.timer = time.AfterFunc(timeout, func() {
 		t.keys.mutex.Lock()
@@ -158,18 +138,18 @@ func (r *reservationTable) endReservation(reservation *keyReservation) {
 }
 
 // findPredecessor returns a reservation that precedes the request in the queue of one of its keys, or nil.
-func (r *reservationTable) findPredecessor(ctx context.Context, request *seguepb.AppendIfRequest) *keyReservation {
+func (r *reservationTable) findPredecessor(request *appendAttempt) *keyReservation {
 	if len(r.queues) == 0 {
 		return nil
 	}
-	own := r.findReservation(request)
+	own := r.findReservation(request.AppendIfRequest)
 	if own == nil {
-		own = r.newReservation(ctx, request)
+		own = r.newReservation(request)
 	}
 	for hash := range slices.Chunk(request.KeyHashes, keyHashBytes) {
 		queue := r.queues[keyHash(hash)]
 		index := len(queue)
-		if hasUncachedToken(request) {
+		if hasUncachedToken(request.AppendIfRequest) {
 			index, _ = slices.BinarySearchFunc(queue, own, compareReservations)
 		}
 		if index > 0 {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/metadata"
-
 	"github.com/segue-db/segue/api/seguepb"
 )
 
@@ -13,10 +11,6 @@ import (
 // revoking delete, and the request passes those that its sender has found to match none of its rows.
 
 const (
-	// filterHeader has the Filter of a revocation. A lookup sends none.
-	filterHeader = "segue-filter-bin"
-	// checkedRevocationHeader asks for the filters after the admission number up to which the sender has checked them.
-	checkedRevocationHeader = "segue-checked-revocation"
 	// A filter above maxFilterBytes, or before the last maxRevocationCount of its collection, matches every row.
 	maxFilterBytes     = 4 << 10
 	maxRevocationCount = 1 << 12
@@ -30,18 +24,18 @@ type revocation struct {
 
 // addRevocationHeaders adds the gRPC metadata with which SyncAppendStatus revokes tokens.
 func (r *Request) addRevocationHeaders(ctx context.Context) context.Context {
-	ctx = addNumericHeader(ctx, revocationHeader, r.CollectionID)
+	ctx = revocationHeader.addValue(ctx, r.CollectionID)
 	switch {
 	case r.IsLookup:
 		return ctx
 	case len(r.Filter) > maxFilterBytes:
-		return metadata.AppendToOutgoingContext(ctx, filterHeader, "")
+		return filterHeader.addValue(ctx, "")
 	}
-	return metadata.AppendToOutgoingContext(ctx, filterHeader, string(r.Filter))
+	return filterHeader.addValue(ctx, string(r.Filter))
 }
 
-func (k *keyTable) addRevocation(ctx context.Context, number uint64) {
-	for _, filter := range metadata.ValueFromIncomingContext(ctx, filterHeader) {
+func (k *keyTable) addRevocation(number uint64, filters []string) {
+	for _, filter := range filters {
 		k.revocations = append(k.revocations, revocation{number, filter})
 	}
 	for len(k.revocations) > maxRevocationCount {
@@ -63,18 +57,17 @@ func (k *keyTable) listFilters(afterNumber uint64) (filters [][]byte) {
 }
 
 // checkRevocations returns the conflict of a request whose token is revoked, or nil.
-func (k *keyTable) checkRevocations(ctx context.Context, request *seguepb.AppendIfRequest) *seguepb.AppendResponse {
-	lastRevocation := k.reservations.getLastRevocation(request)
+func (k *keyTable) checkRevocations(request *appendAttempt) *seguepb.AppendResponse {
+	lastRevocation := k.reservations.getLastRevocation(request.AppendIfRequest)
 	if request.DependsOnRead || lastRevocation <= request.Token.AdmittedCount {
 		return nil
 	}
-	checkedNumber, checksFilters := findNumericHeader(ctx, checkedRevocationHeader)
-	if lastRevocation <= checkedNumber {
+	if lastRevocation <= request.checkedRevocation {
 		return nil
 	}
 	conflict := newConflictResponse()
-	if checksFilters {
-		conflict.RevocationFilters = k.listFilters(max(request.Token.AdmittedCount, checkedNumber))
+	if request.checksFilters {
+		conflict.RevocationFilters = k.listFilters(max(request.Token.AdmittedCount, request.checkedRevocation))
 		conflict.LastRevocation = k.reservations.lastRevocation
 	}
 	return conflict

@@ -70,7 +70,7 @@ func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStream
 	if end := term.getEnd(); next == 0 || next > end {
 		next = end
 	}
-	maxBytes, hasMaxBytes := findNumericHeader(stream.Context(), maxPushBytesHeader)
+	maxBytes, hasMaxBytes := maxPushBytesHeader.findValue(stream.Context())
 	for isFirst := true; ; isFirst = false {
 		ended := syncutil.IsClosed(term.ended)
 		batch, appended := term.readTail(selectors, next, ^uint64(0))
@@ -104,10 +104,10 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 		return nil, err
 	}
 	batch := term.readSelected(ctx, request.GetSelector(), request.GetFromSequence(), request.GetEndSequence())
-	if offset, hasOffset := findNumericHeader(ctx, partOffsetHeader); hasOffset {
+	if offset, hasOffset := partOffsetHeader.findValue(ctx); hasOffset {
 		return term.extractPart(batch, offset), nil
 	}
-	if _, acceptsParts := findNumericHeader(ctx, acceptsPartsHeader); acceptsParts {
+	if acceptsPartsHeader.isSet(ctx) {
 		return term.limitBatch(batch), nil
 	}
 	return batch, nil

@@ -7,23 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-)
-
-// The options of a token request are gRPC metadata, because d58eb88 sends and expects them there.
-const (
-	// revocationHeader has the ID of the collection whose earlier tokens SyncAppendStatus revokes.
-	revocationHeader = "segue-revoke-tokens"
-	// tokenAgeHeader makes GetAppendStatus return the token of that many nanoseconds ago.
-	tokenAgeHeader = "segue-token-age"
 )
 
 const (
@@ -32,15 +21,6 @@ const (
 	// agedTokenTimeout bounds how much later than requested an aged token can be.
 	agedTokenTimeout = 250 * time.Millisecond
 )
-
-func addNumericHeader(ctx context.Context, name string, value uint64) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, name, strconv.FormatUint(value, 10))
-}
-
-func findNumericHeader(ctx context.Context, name string) (value uint64, exists bool) {
-	value, err := strconv.ParseUint(strings.Join(metadata.ValueFromIncomingContext(ctx, name), ","), 10, 64)
-	return value, err == nil
-}
 
 type statusMethod = func(
 	seguepb.LogClient, context.Context, *seguepb.LogRequest, ...grpc.CallOption,
@@ -68,12 +48,12 @@ func (l *logClient) fetchToken(
 // revokeTokens returns nil when each attempt with an earlier token is admitted or never will be, whatever its keys.
 // That excludes those that depend on a read. It waits for the requests that have reserved their keys, and leaves
 // their tokens valid, so that frequent revocations starve no write.
-func (t *term) revokeTokens(ctx context.Context, collectionID uint64) error {
+func (t *term) revokeTokens(ctx context.Context, collectionID uint64, filters ...string) error {
 	t.keys.mutex.Lock()
 	table := t.keys.getTableLocked(collectionID, t.config.Clock())
 	number := t.takeAdmissionNumber()
 	table.reservations.lastRevocation, table.newer.lastNumber = number, number
-	table.addRevocation(ctx, number)
+	table.addRevocation(number, filters)
 	reservations := slices.Collect(maps.Values(table.reservations.byRequest))
 	t.keys.mutex.Unlock()
 	for _, reservation := range reservations {
