@@ -79,6 +79,33 @@ One full-size run on a quiet host had no failed write, and still missed both tar
 
 The early write of the key counts only if a read after the validation still finds it, because the validation can lead to another etcd.
 
+### A crashed leader
+
+A trace of each write in a small `zone` (300,000 rows, the full write rate) divided its 4.8 s as follows.
+
+| Part | Seconds |
+| --- | --- |
+| The standby finds the leader's lease silent | 1.1 |
+| It loads the catalog, and assigns the logs | 0.5 |
+| The takeover | 1.5 |
+| The backlog of ordinary writes, with their conflicts | 0.8 |
+| Instead, for 10 resends from the killed proxy: the wait for a delivery notice, and a strong read | 1.7 |
+
+A standby whose stream to the leader breaks now probes that port, and revokes the lease if it is refused. The probe [was rejected](control-plane-scale.md#the-leader-and-a-log-owner-fail-together) because two separated coordinators would depose each other in turn.
+That needs a working stream each time, which the deposed one does not get. A silent machine still costs the 1.1 s.
+
+| Three alternated pairs, at a host load of 170 to 260 | Before | After |
+| --- | --- | --- |
+| Longest write stall, s | 5.3, 5.1, 5.2 | 3.9, 4.8, 4.5 |
+| Write p99, s | 4.2, 4.0, 4.0 | 2.3, 3.2, 3.2 |
+
+**The unknown outcomes** are those resends. Their first attempt is logged, and another client has since overwritten one of their hot keys. A new call with the same rows would have to undo that write, and a resend must not, so only a key tells them apart.
+
+| Not built | Reason |
+| --- | --- |
+| The resend checks its rows before it waits for the notice | It would save 1 s and some of those errors. But success at that read needs another fence against abandoned attempts than the append that follows it now. |
+| The new leader probes the bucket while it waits for reports | It saves 0.1 s, and a takeover would rely on an older probe. |
+
 ## A zone that only its clients reach
 
 An independent tester (a model) cut a zone off from the other nodes. Its proxy failed `/readyz`, but kept the calls in progress: each search ran into its timeout of 10 s, and a write hung for 25 s. A killed proxy failed no call.

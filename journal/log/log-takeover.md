@@ -56,7 +56,7 @@ therefore run with `GOMAXPROCS` 1.
 A node that is assigned a log:
 
 1. asks the previous owner, whom a key in etcd or the previous assignment names, for a handover;
-2. writes a **fence** chunk at the end. Fences are never deleted, so the previous owner's next PUT fails however long it was paused;
+2. [claims](../bugs/bug-1140-chunk-lost-before-its-stored-end.md#second-fix-claims) the end unless that owner has stated it, and writes a **fence** chunk there. Fences are never deleted, so the previous owner's next PUT fails however long it was paused;
 3. lists above the fence, and reads the trim point and a live manifest. If any is above the fence, the key was free only because its chunk was trimmed
    or lost, and the node starts again there;
 4. writes the ownership key and the stored end, outlasts the previous owner's lease and reads its fence again, unless that owner has handed over or written a **release** chunk;

@@ -67,3 +67,6 @@ Only 2% of the searches are strong, but each made one gRPC call per shard from a
 on a worker with a packet of its own. The proxy now makes one call per log and sends the results along. A node uses them only if it
 has already applied them, so every failure falls back to the old path. With 6 shards and 4 logs, the nodes' samples in gRPC and in the
 workers fell from about 120 to 15 µs per search, and the proxy's rose by about 30. With 15 shards it saves 11 calls instead of 2.
+
+Later, a node that had not yet applied such an index waited for it, instead of asking the owner for another. That saves one or two gRPC round trips, and the second index could name a later chunk.
+Three alternated pairs with only strong searches, at a host load of 150 to 220, do not separate the gain from the noise. The p99 was 88, 114 and 77 ms before, with 11, 21 and 19 for the echo, and 31, 520 and 38 ms after, with 7, 108 and 8.
