@@ -1075,10 +1075,12 @@ type ReadResponse struct {
 	// A node that predates it reports 0.
 	LevelFactorPercent uint32 `protobuf:"varint,15,opt,name=level_factor_percent,json=levelFactorPercent,proto3" json:"level_factor_percent,omitempty"`
 	// For a search: ivf.Searcher.GetOtherFingerprint of the last query vector.
-	OtherCodebookFingerprint uint32          `protobuf:"varint,26,opt,name=other_codebook_fingerprint,json=otherCodebookFingerprint,proto3" json:"other_codebook_fingerprint,omitempty"`
-	TermStatistics           *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	OtherCodebookFingerprint uint32 `protobuf:"varint,26,opt,name=other_codebook_fingerprint,json=otherCodebookFingerprint,proto3" json:"other_codebook_fingerprint,omitempty"`
+	// For a search: ivf.Searcher.IsExact holds for every query vector. A node that predates it reports false.
+	IsExact        bool            `protobuf:"varint,24,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	TermStatistics *TermStatistics `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1221,6 +1223,13 @@ func (x *ReadResponse) GetOtherCodebookFingerprint() uint32 {
 		return x.OtherCodebookFingerprint
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
 }
 
 func (x *ReadResponse) GetTermStatistics() *TermStatistics {
@@ -1408,7 +1417,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12needs_total_length\x18\x03 \x01(\bR\x10needsTotalLength\"f\n" +
 	"\x0eTermStatistics\x12!\n" +
 	"\ftotal_length\x18\x01 \x01(\x04R\vtotalLength\x121\n" +
-	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xe6\x05\n" +
+	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\x81\x06\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1427,7 +1436,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x0fiteration_views\x18\x11 \x03(\v2\x14.segue.IterationViewR\x0eiterationViews\x12-\n" +
 	"\x12distance_residuals\x18\x0e \x03(\x02R\x11distanceResiduals\x120\n" +
 	"\x14level_factor_percent\x18\x0f \x01(\rR\x12levelFactorPercent\x12<\n" +
-	"\x1aother_codebook_fingerprint\x18\x1a \x01(\rR\x18otherCodebookFingerprint\x12>\n" +
+	"\x1aother_codebook_fingerprint\x18\x1a \x01(\rR\x18otherCodebookFingerprint\x12\x19\n" +
+	"\bis_exact\x18\x18 \x01(\bR\aisExact\x12>\n" +
 	"\x0fterm_statistics\x18\x1e \x01(\v2\x15.segue.TermStatisticsR\x0etermStatisticsB\x0e\n" +
 	"\f_fingerprint\"]\n" +
 	"\x0fPrefetchRequest\x12*\n" +

@@ -34,9 +34,7 @@ type RecallAudit struct {
 	// The searches of the class at the proxy since its previous audit.
 	SearchCount uint64 `protobuf:"varint,5,opt,name=search_count,json=searchCount,proto3" json:"search_count,omitempty"`
 	// The class has enough searches for an effort below the default.
-	IsBusy bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	// Equal for the classes that search one field with one size of codebook, or 0.
-	PoolId        uint64 `protobuf:"fixed64,7,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	IsBusy        bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,13 +109,6 @@ func (x *RecallAudit) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
-}
-
-func (x *RecallAudit) GetPoolId() uint64 {
-	if x != nil {
-		return x.PoolId
-	}
-	return 0
 }
 
 // The efforts that audits have selected.
@@ -310,15 +301,14 @@ var File_seguepb_recall_proto protoreflect.FileDescriptor
 
 const file_seguepb_recall_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/recall.proto\x12\x05segue\"\xd2\x01\n" +
+	"\x14seguepb/recall.proto\x12\x05segue\"\xbf\x01\n" +
 	"\vRecallAudit\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bclass_id\x18\x02 \x01(\x06R\aclassId\x12\x16\n" +
 	"\x06effort\x18\x03 \x01(\rR\x06effort\x12\x16\n" +
 	"\x06losses\x18\x04 \x03(\x02R\x06losses\x12!\n" +
 	"\fsearch_count\x18\x05 \x01(\x04R\vsearchCount\x12\x17\n" +
-	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12\x17\n" +
-	"\apool_id\x18\a \x01(\x06R\x06poolId\"[\n" +
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusyJ\x04\b\a\x10\b\"[\n" +
 	"\x11EffortCalibration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aclasses\x18\x02 \x03(\v2\x12.segue.ClassEffortR\aclasses\"_\n" +

@@ -122,7 +122,27 @@ first thousand rows would then hold for its first hundred million. A class now o
 | Every class has the effort of the field | A hard minority would stay below the target. |
 | **Busy by the field, and an eighth of the evidence once the field's audits together have proved the effort** | Chosen: 9 audits without a loss. Only a class's first attempt gets that, because repeated attempts would keep a hard class at an insufficient effort for much of the time. |
 
-A class that is accepted wrongly is exposed like one after a shift of its queries. Only seeded tests cover this; its gain on a cluster was not measured by itself.
+A class that is accepted wrongly is exposed like one after a shift of its queries. Only seeded tests covered this, and the next section reverses it.
+
+## Restoring the promise
+
+Both changes above had weakened a promise. A refutation took a quarter more searches, and a class could get effort 5 without 95% confidence of its own.
+
+**Each class needs its own proof again.** No test can be shorter: 69 audits without a loss are the least that exclude 4.5% of queries which lose every hit. A rare class is still busy by its field, and audits at 12.5%.
+So a new shop keeps effort 8 for about 4,000 searches of each class (computed).
+
+**A settled class audits at the urgent rate while its last audit has exceeded the loss of 0.045.** A rate that depends only on earlier audits keeps both tests valid. The rule is local to the proxy, so it has no
+report's delay, and it has no memory, so it works with any number of proxies. Mean searches until the effort rises, for 200 seeds with independent losses and audits that cost 8 searches:
+
+| Rule | Loss 0.07 | 0.1 | 0.15 | Audits in 100,000 searches at 0.033 |
+| --- | --- | --- | --- | --- |
+| Threshold 3, which errs by chance | 11,579 | 4,190 | 2,048 | 251 |
+| Threshold 6 | 15,255 | 5,369 | 2,638 | 252 |
+| **Threshold 6, and urgent after a high loss** | 11,316 | 3,653 | 1,594 | 331 |
+
+The price is 2.6% of the nodes' time instead of 2% near the limit. A lower threshold of doubt at the leader was rejected by calculation: each crossing would cost a report's interval of urgent audits.
+
+**An exact answer is not repeated.** The nodes now report it, so an audit starts when its search ends. At effort 5 it counts as an audit without a loss. At a higher effort it is skipped, because effort 5 might probe lists.
 
 ## The resulting rules
 
@@ -158,6 +178,6 @@ Query node time excludes the time in queues, so a backlog does not slow the audi
 | Class | Query node time for its audits | While reads queue at the proxy |
 | --- | --- | --- |
 | Busy, and settled | 2% of the time of its searches | The same above effort 5, otherwise none |
-| Busy, and in doubt or within 512 audits of a change that left it above effort 5 | 12.5% of that time | The same, because a lower effort can end the queue |
+| Busy, and in doubt, after an audit with a loss above 0.045, or within 512 audits of a change that left it above effort 5 | 12.5% of that time | The same, because a lower effort can end the queue |
 | Busy, and without a decision, for its first 512 audits | 50% of that time | The same |
 | All others together | 2% of a core per proxy, after a first 0.5 s | None |

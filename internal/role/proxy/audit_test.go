@@ -9,6 +9,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/ivf"
 	"github.com/segue-db/segue/internal/search/recall"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -86,7 +87,33 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		}
 		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
 		search.selectCalibratedEffort()
+		search.startAudit(false)
 		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
 		require.Equal(t, test.isAudited, !isIdle, name)
+	}
+}
+
+func TestExactAnswerStartsNoAuditSearch(t *testing.T) {
+	for _, effort := range []ivf.Effort{recall.MinEffort, ivf.DefaultEffort} {
+		mock := startNodes(t, 1)[0]
+		r, collection := newAuditedReader(t, mock)
+		search := &read{reader: r, readPlan: planSearch(collection, makeSearch(0, 10, 3))}
+		search.admittedRoute = r.router.table.Load().byID[1]
+		classID := search.computeClassID(computePoolID(1, collection.GetCollection().GetCodebooks()[0]))
+		r.auditor.applyCalibration(&seguepb.EffortCalibration{
+			Classes: []*seguepb.ClassEffort{{ClassId: classID, Effort: uint32(effort)}},
+		}, readClock()+time.Hour)
+		// An audit that has started keeps its grant.
+		mock.setHook(dropResponse)
+		search.selectCalibratedEffort()
+		search.finishClassifiedSearch(time.Millisecond, true)
+		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
+		require.True(t, isIdle, "effort %d", effort)
+		report := &seguepb.NodeReport{DirectiveRevision: 1}
+		if r.auditor.fillReport(report, readClock()); effort == recall.MinEffort {
+			require.Equal(t, []float32{0}, report.GetRecallAudits()[0].GetLosses())
+		} else {
+			require.Empty(t, report.GetRecallAudits())
+		}
 	}
 }

@@ -120,9 +120,7 @@ func (r *read) prepareSubSearches(ctx context.Context) {
 // recordSearchTimes credits the class of each sub-search with an equal part of nodeTime.
 func (p *compoundPlan) recordSearchTimes(nodeTime time.Duration) {
 	for index := range p.searches {
-		if sub := &p.searches[index]; sub.account != nil {
-			sub.account.AddSearch(p.queryCount, nodeTime/time.Duration(len(p.searches)), sub.classEffort)
-		}
+		p.searches[index].finishClassifiedSearch(nodeTime/time.Duration(len(p.searches)), false)
 	}
 }
 

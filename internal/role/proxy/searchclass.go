@@ -10,8 +10,8 @@ import (
 	"github.com/segue-db/segue/internal/search/recall"
 )
 
-// computePoolID returns RecallAudit.pool_id. It includes the magnitude of the list count, so a retraining for drift
-// keeps the efforts, and one after a fourfold growth does not.
+// computePoolID identifies the searches of one field. It includes the magnitude of the list count, so a retraining for
+// drift keeps the efforts, and one after a fourfold growth does not.
 func computePoolID(collectionID uint64, codebook *seguepb.CodebookReference) uint64 {
 	return hashWords(collectionID, uint64(codebook.GetFieldId()), uint64(bits.Len32(codebook.GetListCount())))
 }

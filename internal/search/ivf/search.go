@@ -20,6 +20,8 @@ type Searcher struct {
 	isSearching bool
 	// hasMaxMargin replaces the error margin of the effort with maxCodeDeviations.
 	hasMaxMargin bool
+	// isExact is the result of IsExact.
+	isExact bool
 	collector
 	statistics  Statistics
 	levelFactor float32
@@ -73,6 +75,9 @@ func (s *Searcher) Release() {
 // GetStatistics describes the last search.
 func (s *Searcher) GetStatistics() Statistics { return s.statistics }
 
+// IsExact reports whether the last search has compared every matching row, so that no effort finds other hits.
+func (s *Searcher) IsExact() bool { return s.isExact }
+
 // GetLevelFactor returns the number of lists that the last search has selected by their levels, as a multiple of those
 // that an unfiltered search needs.
 func (s *Searcher) GetLevelFactor() float32 { return s.levelFactor }
@@ -91,7 +96,7 @@ func (s *Searcher) Search(query *Query, sources []Source) []Hit {
 		s.scorer.lowestDistance = float32(s.scorer.computeFloat64Distance(query.Vector))
 	}
 	s.listRegions(query, sources)
-	if len(s.visits) > 0 {
+	if s.isExact = len(s.visits) == 0; !s.isExact {
 		s.searchWithRegions(query, sources)
 	} else {
 		s.searchSources(query, sources)
@@ -132,6 +137,9 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 	s.hasMaxMargin = s.query.Effort == ReferenceEffort
 	for hitCount := s.hitCount; !s.runRounds(); {
 		s.hasMaxMargin, s.hitCount = true, hitCount
+	}
+	for index := range s.plans {
+		s.isExact = s.isExact && len(s.plans[index].sources) == 0
 	}
 	s.mergeHits()
 	s.dropReferences()

@@ -255,6 +255,16 @@ func TestProbeCountOverridesTheDefault(t *testing.T) {
 	)
 }
 
+func TestOnlyASearchWithoutProbedListsIsExact(t *testing.T) {
+	c := getCollection(t, metricL2)
+	var searcher ivf.Searcher
+	query := &ivf.Query{Vector: c.queries[0], Metric: metricL2, K: 10}
+	searcher.Search(query, filterSources(c.sources, matchRandomShare(0.001)))
+	require.True(t, searcher.IsExact())
+	searcher.Search(query, c.sources)
+	require.False(t, searcher.IsExact())
+}
+
 func TestHashFractionKeepsTheMergedResult(t *testing.T) {
 	const shardCount, k = 6, 10
 	c := getCollection(t, metricL2)

@@ -14,6 +14,9 @@ import (
 
 const testClassID, seedCount = 7, 200
 
+// searchesPerAudit is the cost of an audit in runSearches.
+const searchesPerAudit = 8
+
 // workload returns the losses of one query at every effort.
 type workload func(*rand.Rand) (losses [ivf.MaxEffort + 1]float32)
 
@@ -37,7 +40,7 @@ type simulation struct {
 	random *rand.Rand
 	isBusy bool
 	// classID is that of the next audits.
-	classID, poolID uint64
+	classID uint64
 }
 
 func newSimulation(seed uint64) *simulation {
@@ -66,7 +69,7 @@ func (s *simulation) runAudits(auditCount int, drawLosses workload) (meanLoss fl
 		losses, effort := drawLosses(s.random), s.getEffort()
 		meanLoss += float64(losses[effort]) / float64(auditCount)
 		s.AddAudit(&seguepb.RecallAudit{
-			ClassId: s.classID, PoolId: s.poolID, Effort: uint32(effort), IsBusy: s.isBusy,
+			ClassId: s.classID, Effort: uint32(effort), IsBusy: s.isBusy,
 			Losses: losses[MinEffort : max(effort, ivf.DefaultEffort)+1],
 		}, 0)
 	}
@@ -111,7 +114,7 @@ func TestProofOfAnInsufficientEffortIsRarerThanErrorProbability(t *testing.T) {
 		for seed := range uint64(attemptCount) {
 			tested, random := evidence{}, rand.New(rand.NewPCG(seed, 2))
 			// An attempt ends with a proof, or with the refutation that resets the evidence.
-			for isOpen := true; isOpen; isOpen = !tested.isAccepted && !tested.hasFailed {
+			for isOpen := true; isOpen; isOpen = !tested.isAccepted && tested != (evidence{}) {
 				tested.addLoss(float64(drawLosses(random)[MinEffort]), true)
 			}
 			if tested.isAccepted {
@@ -132,16 +135,13 @@ func TestRecallReachesTheTargetAtAnyDifficulty(t *testing.T) {
 	}
 }
 
-func TestClassesOfAnEasyPoolNeedFewAuditsAndAHardOneStillReachesTheTarget(t *testing.T) {
+func TestHardClassAmongEasyOnesNeedsItsOwnProof(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newSimulation(seed)
-		s.poolID = 1
 		s.runAudits(300, makeWorkload(0.015))
 		s.classID++
-		s.runAudits(8, makeWorkload(0))
+		s.runAudits(60, makeWorkload(0))
 		require.Equal(t, ivf.DefaultEffort, s.getEffort())
-		s.runAudits(1, makeWorkload(0))
-		require.Equal(t, MinEffort, s.getEffort())
 
 		var meanLoss float64
 		const auditCount = 2000
@@ -151,8 +151,54 @@ func TestClassesOfAnEasyPoolNeedFewAuditsAndAHardOneStillReachesTheTarget(t *tes
 			s.classID = testClassID + 2
 			meanLoss += s.runAudits(1, makeWorkload(0.09)) / auditCount
 		}
-		require.Less(t, meanLoss, 1-Target, "seed %d", seed)
+		require.Less(t, meanLoss, maxLoss, "seed %d", seed)
 	}
+}
+
+// runSearches audits within the budget until maxSearchCount or a change of the effort.
+func (s *simulation) runSearches(maxSearchCount int, drawLosses workload) (searchCount, auditCount int) {
+	const searchTime, auditTime = time.Millisecond, searchesPerAudit * time.Millisecond
+	var budget Budget
+	var account Account
+	account.AddSearch(minBusyCount, 0, nil)
+	for entry, effort := s.findEntry(), s.getEffort(); searchCount < maxSearchCount && GetEffort(entry) == effort; {
+		if grant, isGranted := budget.TryAcquire(&account, entry, 0); isGranted {
+			losses := drawLosses(s.random)
+			audit := &seguepb.RecallAudit{
+				ClassId: s.classID, Effort: uint32(effort), IsBusy: true, Losses: losses[MinEffort : ivf.DefaultEffort+1],
+			}
+			grant.RecordLosses(audit)
+			budget.Release(grant, auditTime, 0)
+			s.AddAudit(audit, 0)
+			entry, auditCount = s.findEntry(), auditCount+1
+		}
+		account.AddSearch(1, searchTime, entry)
+		searchCount++
+	}
+	return searchCount, auditCount
+}
+
+// The limits are the means of a refutation at decisionThreshold, which errs by chance, without RecordLosses.
+func TestHarderQueriesRaiseTheEffortWithinAFewThousandSearches(t *testing.T) {
+	for baseLoss, maxMeanCount := range map[float64]int{0.07: 11_500, 0.1: 4100, 0.15: 2000} {
+		totalCount := 0
+		for seed := range uint64(seedCount) {
+			s := newSimulation(seed)
+			s.runAudits(100, makeWorkload(0))
+			s.runAudits(100, makeWorkload(0.02))
+			searchCount, _ := s.runSearches(100_000, makeWorkload(baseLoss))
+			totalCount += searchCount
+		}
+		require.Less(t, totalCount/seedCount, maxMeanCount, "loss %g", baseLoss)
+	}
+}
+
+func TestAuditsOfASufficientEffortNearTheLimitCostUnderThreePercent(t *testing.T) {
+	s := newSimulation(1)
+	s.runAudits(100, makeWorkload(0))
+	searchCount, auditCount := s.runSearches(1_000_000, makeWorkload(0.033))
+	require.Equal(t, 1_000_000, searchCount)
+	require.Less(t, float64(auditCount*searchesPerAudit)/float64(searchCount), 0.03)
 }
 
 func TestProofExpiresAfterAFewLossesHoweverOldItIs(t *testing.T) {

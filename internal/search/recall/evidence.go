@@ -25,9 +25,6 @@ var (
 	// time for any threshold, and each error costs a new proof. An effort is in doubt long before, so the additional
 	// audits are urgent ones.
 	refutationThreshold = 2 * decisionThreshold
-	// pooledThreshold replaces decisionThreshold in the first attempt of a class, once its pool has proved the effort.
-	// A shop has a hundred classes, whose own proofs would take a hundred times as long.
-	pooledThreshold = decisionThreshold / 8
 )
 
 // evidence holds two sequential tests of whether the mean loss of one effort is at most maxLoss. Each is the logarithm
@@ -35,8 +32,6 @@ var (
 // bounds its errors after any number of audits, for any distribution of losses in [0, 1].
 type evidence struct {
 	isAccepted bool
-	// hasFailed is set once an attempt or a use of the effort has ended.
-	hasFailed bool
 	// support is the evidence for the effort since its last refutation.
 	support float64
 	// doubt is the evidence against the effort. It never falls below 0, so earlier audits cannot dilute recent losses.
@@ -50,13 +45,8 @@ func (e *evidence) addLoss(loss float64, canProve bool) {
 	}
 	e.doubt = max(e.doubt+math.Log1p(doubtWeight*(loss-maxLoss)), 0)
 	if e.doubt >= refutationThreshold || e.doubt >= decisionThreshold && !e.isAccepted {
-		*e = evidence{hasFailed: true}
+		*e = evidence{}
 	}
-}
-
-// adoptProof follows an addLoss that could prove the effort. pooled has the audits of all classes of the pool.
-func (e *evidence) adoptProof(pooled *evidence) {
-	e.isAccepted = e.isAccepted || pooled.isAccepted && !e.hasFailed && e.support >= pooledThreshold
 }
 
 // isInDoubt reports whether the recent losses call for urgent audits.

@@ -68,7 +68,7 @@ func (m *Meter) AddAudit(audit *seguepb.RecallAudit, now time.Duration) {
 		sums.strata[key] = added
 	}
 	added.searchCount += float64(max(audit.GetSearchCount(), 1))
-	added.loss += float64(audit.GetLosses()[audit.GetEffort()-uint32(MinEffort)])
+	added.loss += getServedLoss(audit)
 	added.auditCount++
 	sums.auditCount, sums.lastAuditTime = sums.auditCount+1, now
 }

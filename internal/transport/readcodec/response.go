@@ -44,11 +44,14 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 16, protowire.VarintType), uint64(*r.Fingerprint))
 	}
 	if len(r.IterationViews) == 0 && r.TermStatistics == nil && r.OtherCodebookFingerprint == 0 {
+		if r.IsExact {
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 24, protowire.VarintType), 1)
+		}
 		return buffer, nil
 	}
 	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadResponse{
 		IterationViews: r.IterationViews, TermStatistics: r.TermStatistics,
-		OtherCodebookFingerprint: r.OtherCodebookFingerprint,
+		IsExact: r.IsExact, OtherCodebookFingerprint: r.OtherCodebookFingerprint,
 	})
 }
 
@@ -126,6 +129,8 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			response.LevelFactorPercent = uint32(r.value)
 		case r.tag == 26<<3|varintType:
 			response.OtherCodebookFingerprint = uint32(r.value)
+		case r.tag == 24<<3|varintType:
+			response.IsExact = r.value != 0
 		default:
 			r.mergeField(response)
 		}
