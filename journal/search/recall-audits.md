@@ -144,6 +144,28 @@ The price is 2.6% of the nodes' time instead of 2% near the limit. A lower thres
 
 **An exact answer is not repeated.** The nodes now report it, so an audit starts when its search ends. At effort 5 it counts as an audit without a loss. At a higher effort it is skipped, because effort 5 might probe lists.
 
+**Two costs of many classes were bounded with it.** Both come from reading the code, and only seeded tests show their effect.
+
+- An audit is charged afterwards, and a class's first one has the full reference. So a new `shop` ran 400 of those within seconds. A rare class now also needs credit in its field's account.
+- One missed hit made the next 32 references full ones, also among 200 hits. Their number is now proportional to the missed share, and unchanged for 10 hits.
+
+## The recall does not rest on the stopping rule's constants
+
+Those were [fitted to data sets](distinct-lists.md#method). We changed them, and ran the controller against real searches of 60,000 rows: 3,000 audits of 120 queries after the first 100. Each cell is the true recall with audits, and at a fixed effort 5.
+
+| The rule | Queries like the rows | Unlike them | Outside loose groups |
+| --- | --- | --- | --- |
+| Unchanged | 0.998, 0.998 | 0.991, 0.991 | 0.990, 0.990 |
+| An eighth of the confidence | 0.991, 0.991 | 0.981, 0.981 | 0.970, 0.970 |
+| A 64th of it | 0.979, 0.979 | 0.954, 0.930 | 0.958, 0.945 |
+| No raise for hard queries | 0.997, 0.997 | 0.991, 0.991 | 0.990, 0.990 |
+| No factors for distinct lists and random ranks | 0.996, 0.996 | 0.991, 0.991 | 0.983, 0.983 |
+| An eighth, both removals, and half of the first round | 0.969, 0.969 | 0.954, 0.894 | 0.954, 0.942 |
+| No rule: a fixed number of lists, which two efforts double | 0.964, 0.783 | 0.960, 0.821 | 0.960, 0.832 |
+
+The last row is `TestAuditsReachTheTargetWithoutTheStoppingRule`. So the constants set the cost, and the audits the recall. That holds while some effort up to 12 suffices, and once audits have seen the queries:
+the first searches after a start or a shift still depend on the constants.
+
 ## The resulting rules
 
 ### An audit
@@ -153,7 +175,7 @@ The price is 2.6% of the nodes' time instead of 2% near the limit. A lower thres
 3. It searches the copy at effort 5, 6 and so on, until no hit of the reference is missing. The missing share is the *loss* of that effort. At least 10 hits are compared.
 
 One audit in 32 has a full reference, which reads 8 times the lists of a default search, and at least 2 million codes. If that finds a row which the usual reference
-misses, the next 32 audits have it too. No reference scans a large collection whole.
+misses, the next 32 audits have it too, or fewer with more than 10 hits. No reference scans a large collection whole.
 
 ### Decisions
 

@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -19,8 +20,8 @@ const (
 	// The usual reference of an audit is referenceSteps above the highest effort that it measures. ivf.ReferenceEffort
 	// costs several times as much, and also finds the rows that the stopping rule misses at every effort.
 	referenceSteps = 2
-	// One audit in fullAuditInterval has ivf.ReferenceEffort. If it finds a row that the usual reference misses, so
-	// have the next fullAuditInterval audits.
+	// One audit in fullAuditInterval has ivf.ReferenceEffort. If the usual reference misses one in MinHitCount of
+	// its rows, so have the next fullAuditInterval audits, and after a smaller loss proportionally fewer.
 	fullAuditInterval = 32
 )
 
@@ -47,8 +48,10 @@ func (s *ReferenceSchedule) MeasureLosses(servedEffort ivf.Effort, search Search
 	if losses == nil {
 		return nil, err
 	}
-	if losses[len(efforts)] > 0 {
-		s.fullEndIndex.Store(s.auditCount.Load() + fullAuditInterval)
+	if loss := losses[len(efforts)]; loss > 0 {
+		addedCount := uint64(math.Round(float64(min(loss*MinHitCount, 1) * fullAuditInterval)))
+		startedCount := s.auditCount.Load()
+		s.fullEndIndex.Store(min(max(s.fullEndIndex.Load(), startedCount)+addedCount, startedCount+fullAuditInterval))
 	}
 	return losses[:len(efforts)], nil
 }

@@ -74,3 +74,24 @@ func TestFullReferenceIsRareUnlessTheUsualOneMissesRows(t *testing.T) {
 		require.Equal(t, expectedFullCount, fullCount)
 	}
 }
+
+func TestFullReferencesFollowTheShareOfTheHitsThatTheUsualOneMisses(t *testing.T) {
+	const hitCount, auditCount = 200, 100 * fullAuditInterval
+	var schedule ReferenceSchedule
+	fullCount := 0
+	for index := range auditCount {
+		_, err := schedule.MeasureLosses(ivf.DefaultEffort, func(effort ivf.Effort) (hits []Hit, _ error) {
+			for rank := range hitCount {
+				hits = append(hits, makeHits(rank)...)
+			}
+			if effort == ivf.ReferenceEffort {
+				fullCount++
+			} else if index%5 == 0 {
+				hits = hits[1:]
+			}
+			return hits, nil
+		})
+		require.NoError(t, err)
+	}
+	require.Less(t, fullCount, auditCount/8, "the usual reference has a mean loss of 0.001")
+}

@@ -116,3 +116,21 @@ func TestRareClassIsBusyAndKeepsItsAccountWhileItsPoolIsBusy(t *testing.T) {
 	pool.Tick()
 	require.False(t, rare.IsBusy())
 }
+
+func TestFirstAuditsOfManyRareClassesStayWithinTheBudgetOfTheirPool(t *testing.T) {
+	const searchTime, auditTime, searchCount = time.Millisecond, 100 * time.Millisecond, 10_000
+	var budget Budget
+	pool, accounts, usedTime := &Traffic{}, make([]Account, 100), time.Duration(0)
+	pool.currentCount.Add(minBusyPoolCount)
+	for index := range searchCount {
+		account := &accounts[index%len(accounts)]
+		account.Pool = pool
+		account.Tick()
+		if grant, isGranted := budget.TryAcquire(account, nil, 0); isGranted {
+			usedTime += auditTime
+			budget.Release(grant, auditTime, 0)
+		}
+		account.AddSearch(1, searchTime, nil)
+	}
+	require.InDelta(t, (searchCount * searchTime / urgentDivisor).Seconds(), usedTime.Seconds(), 2*auditTime.Seconds())
+}
