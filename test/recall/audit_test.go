@@ -106,7 +106,10 @@ func TestAuditsReachTheTargetWithoutTheStoppingRule(t *testing.T) {
 			c := newCollection(t, collectionConfig{metric: metricL2, vectors: vectors})
 			rows, queries := rand.New(rand.NewPCG(1, 1)).Perm(len(vectors)), []auditedQuery(nil)
 			for _, vector := range queryVectors {
-				queries = append(queries, auditedQuery{vector: vector, distanceLimit: c.findDistanceLimit(vector, rows)})
+				queries = append(
+					queries,
+					auditedQuery{vector: vector, distanceLimit: c.findDistanceLimit(vector, rows)},
+				)
 			}
 			for _, minProbeCount := range []float64{0, shape.minProbeCount} {
 				audited, fixed := c.measureAuditedRecall(queries, minProbeCount)

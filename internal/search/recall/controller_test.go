@@ -165,7 +165,10 @@ func (s *simulation) runSearches(maxSearchCount int, drawLosses workload) (searc
 		if grant, isGranted := budget.TryAcquire(&account, entry, 0); isGranted {
 			losses := drawLosses(s.random)
 			audit := &seguepb.RecallAudit{
-				ClassId: s.classID, Effort: uint32(effort), IsBusy: true, Losses: losses[MinEffort : ivf.DefaultEffort+1],
+				ClassId: s.classID,
+				Effort:  uint32(effort),
+				IsBusy:  true,
+				Losses:  losses[MinEffort : ivf.DefaultEffort+1],
 			}
 			grant.RecordLosses(audit)
 			budget.Release(grant, auditTime, 0)
