@@ -31,7 +31,7 @@ type Config struct {
 	DrainDelay time.Duration
 	// DrainTimeout bounds the wait for the running requests after that. The default is DefaultDrainTimeout.
 	DrainTimeout time.Duration
-	// MaxBatchDelay bounds the time for which a read waits to be sent with others. The default is 12 ms.
+	// MaxBatchDelay bounds the time for which a read waits to be sent with others. The default is 4 ms.
 	// A negative value sends each read at once, which lowers the median latency of a cluster with idle
 	// cores and costs more CPU (journal/search/read-batching.md).
 	MaxBatchDelay time.Duration
@@ -51,6 +51,6 @@ func (c Config) applyDefaults() (Config, error) {
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, 10*time.Second)
 	c.DrainDelay = cmp.Or(c.DrainDelay, 300*time.Millisecond)
 	c.DrainTimeout = cmp.Or(c.DrainTimeout, DefaultDrainTimeout)
-	c.MaxBatchDelay = cmp.Or(c.MaxBatchDelay, 12*time.Millisecond)
+	c.MaxBatchDelay = cmp.Or(c.MaxBatchDelay, 4*time.Millisecond)
 	return c, nil
 }
