@@ -1,5 +1,7 @@
 package proxy
 
+import "github.com/segue-db/segue/internal/base/simd"
+
 // maxCallsPerNode bounds the size of a callTable.
 const maxCallsPerNode = 16384
 
@@ -25,6 +27,13 @@ func (t *callTable) addCall(c *call) {
 	}
 	t.lastSequence++
 	c.requestID = t.lastSequence*maxCallsPerNode + uint64(index)
+}
+
+// prefetchCall starts loading a call, which has left the caches while its node has worked.
+func (t *callTable) prefetchCall(requestID uint64) {
+	if index := requestID % maxCallsPerNode; index < uint64(len(t.slots)) && t.slots[index] != nil {
+		simd.PrefetchValue(t.slots[index])
+	}
 }
 
 // findCall returns nil for an unknown ID.

@@ -84,15 +84,30 @@ func ReadLeadingRequestID(prefix []byte) (requestID uint64, isFound bool) {
 	return r.value, isFound
 }
 
-// ResponseDecoder keeps the memory of one decoded response for the next.
+// ResponseDecoder keeps the memory of one decoded response for the next. It must not be copied.
 type ResponseDecoder struct {
 	Response seguepb.ReadResponse
 	buffer   []byte
+	storage  responseStorage
+}
+
+// responseStorage holds the parts of a usual response beside its decoder, so that one prefetch loads them all.
+type responseStorage struct {
+	ranges    [1]*seguepb.HashRange
+	columns   [1]*seguepb.ColumnData
+	hashRange seguepb.HashRange
+	keys      seguepb.ColumnData
+	hitCounts [1]uint32
+	buffer    [192]byte
 }
 
 // ResetResponse empties Response.
 func (d *ResponseDecoder) ResetResponse() {
 	response := &d.Response
+	if s := &d.storage; d.buffer == nil {
+		s.ranges[0], s.columns[0], d.buffer = &s.hashRange, &s.keys, s.buffer[:0]
+		response.Ranges, response.Columns, response.HitCounts = s.ranges[:], s.columns[:], s.hitCounts[:]
+	}
 	*response = seguepb.ReadResponse{
 		Ranges:    response.Ranges[:0],
 		Columns:   response.Columns[:0],
