@@ -94,9 +94,10 @@ func (p *Poller) SetEnabled(isEnabled bool) {
 }
 
 // Poll reads the polled sockets. A socket whose isExpected still returns true is then also read as its data arrives,
-// until that changes, so late input is not delayed further.
-func (p *Poller) Poll() {
-	now := time.Now()
+// until that changes, so late input is not delayed further. With over maxWatchedCount such sockets, the caller must poll again.
+func (p *Poller) Poll() (mustRepeat bool) {
+	const maxWatchedCount = 3
+	now, expectedCount := time.Now(), 0
 	for _, r := range p.listReaders() {
 		// The holder of the mutex reads until the socket is empty.
 		if !r.mutex.TryLock() {
@@ -105,13 +106,23 @@ func (p *Poller) Poll() {
 		r.readBytes = 0
 		if r.isExpected == nil || r.isExpected() {
 			r.resume(now, true)
-			r.setWatched(r.isExpected != nil && r.isExpected())
+			if r.isExpected != nil && r.isExpected() {
+				expectedCount++
+			}
 		}
 		if r.readBytes >= maxPolledBytes || now.Sub(r.inputTime) > maxPolledGap {
 			go r.stopPolling()
 		}
 		r.mutex.Unlock()
 	}
+	mustRepeat = expectedCount > maxWatchedCount
+	for _, r := range p.listReaders() {
+		if r.isExpected != nil && r.mutex.TryLock() {
+			r.setWatched(!mustRepeat && r.isExpected())
+			r.mutex.Unlock()
+		}
+	}
+	return mustRepeat
 }
 
 func (p *Poller) listReaders() []*coroutineReader {
