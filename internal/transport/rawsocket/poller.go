@@ -94,10 +94,9 @@ func (p *Poller) SetEnabled(isEnabled bool) {
 }
 
 // Poll reads the polled sockets. A socket whose isExpected still returns true is then also read as its data arrives,
-// until that changes, so late input is not delayed further. With over maxWatchedCount such sockets, the caller must poll again.
-func (p *Poller) Poll() (mustRepeat bool) {
-	const maxWatchedCount = 3
-	now, expectedCount := time.Now(), 0
+// until that changes, so late input is not delayed further.
+func (p *Poller) Poll() {
+	now := time.Now()
 	for _, r := range p.listReaders() {
 		// The holder of the mutex reads until the socket is empty.
 		if !r.mutex.TryLock() {
@@ -106,23 +105,13 @@ func (p *Poller) Poll() (mustRepeat bool) {
 		r.readBytes = 0
 		if r.isExpected == nil || r.isExpected() {
 			r.resume(now, true)
-			if r.isExpected != nil && r.isExpected() {
-				expectedCount++
-			}
+			r.setWatched(r.isExpected != nil && r.isExpected())
 		}
 		if r.readBytes >= maxPolledBytes || now.Sub(r.inputTime) > maxPolledGap {
 			go r.stopPolling()
 		}
 		r.mutex.Unlock()
 	}
-	mustRepeat = expectedCount > maxWatchedCount
-	for _, r := range p.listReaders() {
-		if r.isExpected != nil && r.mutex.TryLock() {
-			r.setWatched(!mustRepeat && r.isExpected())
-			r.mutex.Unlock()
-		}
-	}
-	return mustRepeat
 }
 
 func (p *Poller) listReaders() []*coroutineReader {
