@@ -47,4 +47,9 @@ func TestSaturationFollowsTheRunnableThreads(t *testing.T) {
 		assert.True(t, exceedsProcessors(maxRunnableCount+1, processorCount))
 	}
 	assert.Equal(t, runtime.GOOS == "linux", NewSaturationProbe() != nil)
+	if hasThread := newHostProbe(func(runnableCount, _ int) bool { return runnableCount > 0 }); hasThread != nil {
+		for range 2 {
+			assert.True(t, hasThread(), "this thread is runnable")
+		}
+	}
 }

@@ -7,22 +7,29 @@ import (
 	"sync"
 )
 
-// NewSaturationProbe returns a test of the host's load for one goroutine at a time, or nil without Linux's /proc.
-func NewSaturationProbe() (isSaturated func() bool) {
+// NewSaturationProbe returns a test of whether threads occupy most of the host's processors, or nil without Linux's /proc.
+func NewSaturationProbe() (isSaturated func() bool) { return newHostProbe(exceedsProcessors) }
+
+// NewOversubscriptionProbe is NewSaturationProbe for a host with more runnable threads than processors.
+func NewOversubscriptionProbe() (isOversubscribed func() bool) {
+	return newHostProbe(func(runnableCount, processorCount int) bool { return runnableCount > processorCount })
+}
+
+func newHostProbe(testCounts func(runnableCount, processorCount int) bool) func() bool {
 	// Both files describe the whole host, unlike runtime.NumCPU.
 	statistics, _ := os.ReadFile("/proc/stat")
 	processorCount, file := bytes.Count(statistics, []byte("\ncpu")), openLoadAverage()
 	if processorCount == 0 || file == nil {
 		return nil
 	}
-	buffer := make([]byte, 128)
+	descriptor := file.Fd()
 	return func() bool {
-		// The error is io.EOF, or leaves no valid count.
-		size, _ := file.ReadAt(buffer, 0)
-		return exceedsProcessors(parseRunnableCount(buffer[:size]), processorCount)
+		var buffer [128]byte
+		return testCounts(parseRunnableCount(readProcFile(descriptor, buffer[:])), processorCount)
 	}
 }
 
+// openLoadAverage returns a file that is never closed.
 var openLoadAverage = sync.OnceValue(func() *os.File {
 	file, _ := os.Open("/proc/loadavg")
 	return file

@@ -57,6 +57,7 @@ type Scheduler struct {
 	// backgroundPollTime is when background work last polled the network.
 	backgroundPollTime atomic.Int64
 	host               hostMeter
+	isOversubscribed   func() bool
 
 	mutex sync.Mutex
 	// runningCount is the number of occupied slots.

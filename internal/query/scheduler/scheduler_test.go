@@ -55,14 +55,21 @@ func TestInlineWorkerKeepsTheLastTasksOfABatch(t *testing.T) {
 	for _, testCase := range []struct {
 		taskCount, collectionCount int
 		cost, expectedDetachTime   time.Duration
+		isOversubscribed           bool
 	}{
-		{10, 1, 200 * time.Microsecond, 0},
-		{30, 1, 200 * time.Microsecond, timeSlice},
-		{10, 2, 200 * time.Microsecond, timeSlice},
-		{8, 1, 500 * time.Microsecond, maxInlineSlice},
+		{10, 1, 200 * time.Microsecond, 0, false},
+		{30, 1, 200 * time.Microsecond, timeSlice, false},
+		{10, 2, 200 * time.Microsecond, timeSlice, false},
+		{8, 1, 500 * time.Microsecond, maxInlineSlice, false},
+		{30, 1, 200 * time.Microsecond, 0, true},
+		{60, 1, 200 * time.Microsecond, timeSlice, true},
+		{10, 2, 200 * time.Microsecond, timeSlice, true},
+		{30, 1, 500 * time.Microsecond, oversubscribedFactor * maxInlineSlice, true},
+		{2, 1, 10 * timeSlice, oversubscribedFactor * timeSlice, true},
 	} {
 		bubble.RunTest(t, func(t *testing.T) {
 			node := New(t.Context(), 4)
+			node.SetOversubscriptionProbe(func() bool { return testCase.isOversubscribed })
 			var tasks sync.WaitGroup
 			for index := range testCase.taskCount {
 				tasks.Add(1)

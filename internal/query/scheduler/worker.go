@@ -13,6 +13,10 @@ const timeSlice = time.Millisecond
 // threads for so few costs about as much as running them (journal/search/request-cost.md).
 const maxInlineSlice, maxInlineWaitingCount = 3 * timeSlice, 8
 
+// oversubscribedFactor multiplies the three limits of an inline worker while the host has no idle processor. Another thread
+// would then only wait too, and a descheduled task looks like a long one (journal/search/many-nodes.md).
+const oversubscribedFactor = 4
+
 // Worker runs tasks on one goroutine, which holds a slot except while its task is suspended.
 type Worker struct {
 	scheduler *Scheduler
@@ -23,7 +27,9 @@ type Worker struct {
 	account account
 	// chargeStart is when the current task started or was last charged.
 	sliceStart, chargeStart time.Duration
-	unflushed               []Flusher
+	// limitFactor is 0 until the slice has tested the host, and then 1 or oversubscribedFactor.
+	limitFactor int
+	unflushed   []Flusher
 }
 
 // NewWorker returns a worker for the calling goroutine. detach is called at most once, if RunInline would keep that
@@ -52,7 +58,7 @@ func (w *Worker) RunInline(now time.Duration) (isDetached bool) {
 // runTasks has a slot unless task is nil. It returns when it has released the slot or passed it to a suspended task.
 func (w *Worker) runTasks(task *Task, now time.Duration) {
 	defer w.flushOutputs()
-	for w.sliceStart = now; task != nil; {
+	for w.sliceStart, w.limitFactor = now, 0; task != nil; {
 		if task.worker != nil {
 			w.scheduler.transferSlot(task)
 			return
@@ -74,16 +80,31 @@ func (w *Worker) runTasks(task *Task, now time.Duration) {
 // hasSliceEnded extends the slice of an inline worker for the last tasks of a batch, unless the current task, which has
 // run since taskStart, is long or another collection has a task.
 func (w *Worker) hasSliceEnded(taskStart, now time.Duration) bool {
-	switch elapsed := now - w.sliceStart; {
-	case elapsed < timeSlice:
-		return false
-	case w.detach == nil || elapsed >= maxInlineSlice || now-taskStart >= timeSlice:
-		return true
+	elapsed := now - w.sliceStart
+	if elapsed < timeSlice || w.detach == nil {
+		return elapsed >= timeSlice
 	}
 	s := w.scheduler
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.collections) > 1 || s.collections[0].taskCount-s.runningCount > maxInlineWaitingCount
+	collectionCount, waitingCount := len(s.collections), s.collections[0].taskCount-s.runningCount
+	s.mutex.Unlock()
+	exceedsLimits := func(factor int) bool {
+		return collectionCount > 1 || waitingCount > factor*maxInlineWaitingCount ||
+			elapsed >= time.Duration(factor)*maxInlineSlice || now-taskStart >= time.Duration(factor)*timeSlice
+	}
+	if w.limitFactor == 0 && exceedsLimits(1) {
+		if w.limitFactor = 1; !exceedsLimits(oversubscribedFactor) && s.isOversubscribed != nil &&
+			s.isOversubscribed() {
+			w.limitFactor = oversubscribedFactor
+		}
+	}
+	return exceedsLimits(max(w.limitFactor, 1))
+}
+
+// SetOversubscriptionProbe lengthens the inline slices while isOversubscribed, which may be nil, is true. It must precede
+// the first task.
+func (s *Scheduler) SetOversubscriptionProbe(isOversubscribed func() bool) {
+	s.isOversubscribed = isOversubscribed
 }
 
 // finishTask returns the next task, or releases the slot and returns nil.

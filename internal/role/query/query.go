@@ -75,6 +75,7 @@ func New(env *node.Env) node.Component {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))
 	c.scheduler.SetSaturationProbe(scheduler.NewSaturationProbe())
+	c.scheduler.SetOversubscriptionProbe(scheduler.NewOversubscriptionProbe())
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
 	c.budget = memory.NewBudget()

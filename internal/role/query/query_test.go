@@ -106,6 +106,7 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 		f.component = New(env).(*component)
 		// The host's load is independent of the bubble's clock.
 		f.component.scheduler.SetSaturationProbe(nil)
+		f.component.scheduler.SetOversubscriptionProbe(nil)
 		configure(f.component)
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _ = f.component.Run(ctx) }()
