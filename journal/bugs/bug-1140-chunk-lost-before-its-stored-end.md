@@ -37,4 +37,13 @@ Four tests let an owner write beside a stalled takeover. They now delete the cla
 
 **Cost.** One round trip in a takeover after a crash. One GET before the acknowledgement of a chunk above 512 KiB, or of one whose copy is 100 ms late. A successor that fails after its claim costs the owner its term, as its fence would.
 
+One pymilvus client inserted 750 KiB at a time, at the emulator's S3 latency. Its mean latency in three pairs of runs:
+
+| | Before, ms | After, ms |
+| --- | --- | --- |
+| The GET's hedge starts after 100 ms | 88, 89, 91 | 115, 113, 124 |
+| It starts at once (chosen) | 84, 97, 97 | 105, 111, 115 |
+
+That cost could be avoided if a successor also changed the ETags of both end counters: the owner would then read the claim only after a conflict. It was not built.
+
 **Remains.** A takeover by or from a release before 0.6.0. A replica can also keep the rows of a lost chunk that was never acknowledged, until the next flush.

@@ -139,7 +139,8 @@ func (t *term) checkUnacknowledgedChunks(ctx context.Context, end uint64) error 
 	}
 	t.mutex.Unlock()
 	return runParallel(ctx, len(checks), func(ctx context.Context, i int) error {
-		hasSuccessor, err := runHedged(ctx, hedgeDelay, checks[i], checks[i])
+		// Each write of a large chunk waits for this GET, so its hedge starts at once.
+		hasSuccessor, err := runHedged(ctx, 0, checks[i], checks[i])
 		if hasSuccessor {
 			t.cancel(errFenced)
 			return errFenced
