@@ -51,7 +51,10 @@ CPU seconds of the query nodes at 400,000 and 4 million rows:
 | Rounds that grow by a quarter, from a quarter page | 0.10 and 1.84 | 0.48 and 3.60 |
 | And rows prefetched in batches of 64, since key order is random in a segment | 0.10 and 1.30 | 0.36 and 3.77 |
 
-Each is one run on a loaded host. A heap over the segments' next matches was rejected: a segment without matches would be read to its end for every page.
+A page's rows are then random in each segment, so until the columns are resident it verifies a block for each. Sorting and verifying them took 45% of the iterator's time. Verifying the whole range, if the rows are up to six blocks apart,
+gave 1.42, 1.80 and 1.78 s for 4 million rows, against 2.02, 1.72 and 1.56 at the same times on a saturated host: no clear gain. The ratio to 400,000 rows was 14 to 18, against 12 to 22.
+
+Each row of the table is one run on a loaded host. A heap over the segments' next matches was rejected: a segment without matches would be read to its end for every page.
 
 ## Substrings
 

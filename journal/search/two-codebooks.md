@@ -25,3 +25,18 @@ went far beyond its ranked lists: `extendProbes` took 359 µs instead of 61, and
 | After | 815 | 1,099 | 809 | 0.983 |
 
 About 100 of the remaining 290 µs rank the lists of the old codebook on each of three nodes, because a proxy sends those of the active one only. The rest, which we did not divide, includes the loads, the rebuilt merged indexes and the new classes' first seconds at the default effort.
+
+## Ranking both codebooks in the proxy
+
+At full size a search still cost 2,280 µs in the reassignment, and the worst window was 1,454 ms. In a profile of two shards, the executor took 539 µs per search against 335 afterwards.
+Of the difference, 70 µs ranked the old codebook and its levels, 70 were reranks, and 23 the scan.
+
+| Change | Its own gain |
+| --- | --- |
+| A node reports the fingerprint of an inactive codebook that it has used. For the next second, the proxy sends that codebook's probes too. | One ranking instead of one on each node. |
+| The plan with the most rows runs first. The unflushed rows used to, so a plan with few rows reranked a full set of candidates before any threshold existed. | With 5% of the rows reassigned, 1.05 instead of 1.18 times the reranked rows of one codebook. |
+
+The proxy cannot decide from the collection record, in which a snapshot keeps an inactive codebook for good. A proxy that starts during a reassignment does not load the old codebook, and leaves it to the nodes.
+
+Limiting a follower's evidence by the leader's was not built: without a leader that can widen, such a plan would never have enough evidence to stop. The rebuilds of merged indexes took 3.5% of a core per node, so they got no pacing
+beyond [the pauses on a saturated host](restart-cost.md).
