@@ -61,8 +61,11 @@ func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent)
 		}
 	}(pages)
 	for chunk := target.firstChunk; chunk < target.endChunk; chunk++ {
-		if err := preempt.Yield(ctx); err != nil {
-			return nil, err
+		// copyRange has yielded for the first chunk.
+		if chunk > target.firstChunk {
+			if err := preempt.Yield(ctx); err != nil {
+				return nil, err
+			}
 		}
 		destination := pages[(chunk-target.firstChunk)*chunkBytes:][:len(mapped.getPages(chunk, chunk+1))]
 		populatePages(pages, destination)

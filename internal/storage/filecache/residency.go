@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
@@ -252,6 +253,10 @@ func (s *Residency) copyRange(ctx context.Context, r *Range, pauseFactor time.Du
 		return nil
 	}
 	for !r.IsResident() && r.entry.intact.Err() == nil {
+		// A pause within the slot would delay the loads of all replicas, once for each of their small ranges.
+		if err := preempt.Yield(ctx); err != nil {
+			return err
+		}
 		select {
 		case limiter.copySlot <- struct{}{}:
 		case <-ctx.Done():

@@ -168,7 +168,11 @@ func TestEvictionDuringACopyLeavesNoPartOfItsRangeUnverified(t *testing.T) {
 	f := openResidentFile(t)
 	require.True(t, f.useRange(IndexPriority, f.getChunks(0, 1)).MakeResident(t.Context()))
 	whole := f.useRange(IndexPriority, f.Data)
-	ctx := context.WithValue(t.Context(), preempt.YielderKey{}, yielderFunc(func() { f.residency.EvictDownTo(0) }))
+	ctx := context.WithValue(t.Context(), preempt.YielderKey{}, yielderFunc(func() {
+		if isCopying := len(f.residency.limiter.Load().copySlot) > 0; isCopying {
+			f.residency.EvictDownTo(0)
+		}
+	}))
 	require.False(t, whole.MakeResident(ctx))
 	require.Zero(t, f.residency.GetResidentBytes())
 	require.True(t, whole.MakeResident(t.Context()))
@@ -194,4 +198,15 @@ func TestReadersSeeTheSameBytesWhileRangesAreCopiedAndEvicted(t *testing.T) {
 		require.True(t, whole.MakeResident(t.Context()))
 		f.residency.EvictDownTo(0)
 	}
+}
+
+func TestPausedCopyOfASmallRangeDelaysNoOther(t *testing.T) {
+	f := openResidentFile(t)
+	paused, other := f.useRange(IndexPriority, f.getChunks(0, 1)), f.useRange(IndexPriority, f.getChunks(2, 3))
+	ctx := context.WithValue(t.Context(), preempt.YielderKey{}, yielderFunc(func() {
+		require.Empty(t, f.residency.limiter.Load().copySlot)
+		require.True(t, other.MakeResident(t.Context()))
+	}))
+	require.True(t, paused.MakeResident(ctx))
+	require.True(t, other.IsResident())
 }
