@@ -43,7 +43,7 @@ func (s *recordingServer) handleCall(
 		if rehearsal.GetTargetGeneration() == oversizedGeneration {
 			return &seguepb.Rehearsal{Generation: oversizedGeneration, Shortages: []string{"query-1 lacks disk"}}, nil
 		}
-		return &seguepb.Rehearsal{Generation: 2}, nil
+		return &seguepb.Rehearsal{Generation: 2, Seconds: float64(rehearsal.GetDurationMs()) / 1000}, nil
 	}
 	if _, isFinalization := s.last.(*seguepb.FinalizeUpgradeRequest); !isFinalization ||
 		info.FullMethod != seguepb.Admin_GetStatus_FullMethodName {
@@ -108,6 +108,8 @@ func TestCommands(t *testing.T) {
 			arguments: "upgrade finalize --yes --to 7 --skip-rehearsal",
 			request:   &seguepb.FinalizeUpgradeRequest{TargetGeneration: oversizedGeneration},
 		},
+		// The mock forecasts the duration of the rehearsal, which must outlast the slow start of the budget.
+		{arguments: "upgrade finalize --yes", output: "the conversion takes 2m0s", request: &seguepb.FinalizeUpgradeRequest{}},
 		{arguments: "upgrade rehearse --to 7", failure: "query-1 lacks disk", output: "Forecast"},
 		{arguments: "upgrade cancel", request: &seguepb.CancelUpgradeRequest{}, output: "open"},
 		{arguments: "upgrade finalise", failure: "unknown command"},

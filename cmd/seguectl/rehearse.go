@@ -22,9 +22,8 @@ const (
 	// defaultRehearsalDuration lets the budget rise to several GiB/s under search load.
 	defaultRehearsalDuration = 2 * time.Minute
 	maxRehearsalDuration     = 24 * time.Hour
-	// A finalization accepts a rehearsal of maxRehearsalAge, and otherwise runs one of shortRehearsalDuration.
-	maxRehearsalAge        = 10 * time.Minute
-	shortRehearsalDuration = 15 * time.Second
+	// A finalization accepts a rehearsal of maxRehearsalAge, and otherwise runs one.
+	maxRehearsalAge = 10 * time.Minute
 )
 
 func newRehearseCommand(connection *connectionFlags) *cobra.Command {
@@ -73,8 +72,10 @@ func requireRehearsal(ctx context.Context, client *admin.Client, command *cobra.
 	if err != nil || cluster.GetGate() == "armed" {
 		return err
 	}
+	fmt.Fprintf(command.ErrOrStderr(), "Without a recent rehearsal, a sample is first converted for up to %s.\n",
+		defaultRehearsalDuration)
 	report, err := client.RehearseUpgrade(ctx, &seguepb.RehearsalRequest{
-		TargetGeneration: generation, DurationMs: uint32(shortRehearsalDuration.Milliseconds()),
+		TargetGeneration: generation, DurationMs: uint32(defaultRehearsalDuration.Milliseconds()),
 		MaxAgeMs: uint32(maxRehearsalAge.Milliseconds()),
 	})
 	if status.Code(err) == codes.Unimplemented {

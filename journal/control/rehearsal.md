@@ -49,3 +49,11 @@ forecast's wait for the garbage collection.
 
 **The goal of 25% is still missed,** now in 6 of 12 cases. But those are all too high, by up to 45%, and the worst underestimate is 24% instead of 44%. Two equal workers had real peaks that differ by 39%, so
 a forecast per node can hardly do better than a bound.
+
+## The short rehearsal of `finalize`
+
+Without a recent rehearsal, `finalize` ran one of 15 s, to keep the command quick. At 250 million rows it forecast 2 hours for a conversion of about 4 minutes. The budget starts at 32 MiB/s and grows by 5% per step of 0.5 s,
+so it needs about 45 s to reach that cluster's rate, and the forecast extrapolated the ramp. A rehearsal of 20 s on 2 million rows showed the same: 155 s against 38, and less than half of the workers' peak memory, because
+2 tasks ran at a time instead of 9. `finalize` now rehearses for the default 2 minutes. A small cluster still ends earlier, when all its rows are sampled.
+
+`bench --rehearse` compares a forecast with the conversion that follows it.
