@@ -43,6 +43,7 @@ type replayTotals struct {
 	searchCount                    float64
 	rankTime, shardTime            time.Duration
 	listCount, codeCount, rowCount int
+	compactCount                   int
 	probeBytes                     int
 }
 
@@ -52,6 +53,7 @@ func (t *replayTotals) addWork(c *collection, sign int) {
 		total := replica.GetSearchStatistics()
 		t.listCount += sign * total.ProbedLists
 		t.codeCount += sign * total.ScannedCodes
+		t.compactCount += sign * total.CompactRows
 		t.rowCount += sign * (total.RefinedRows + total.ExactRows)
 	}
 }
@@ -120,7 +122,8 @@ func (c *collection) replayCases(cases []searchCase) {
 	for index, total := range totals {
 		count := max(total.searchCount, 1)
 		fmt.Printf(
-			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f rows %.4f recall %5.0f probe-bytes\n",
+			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f compact %5.0f rows %.4f recall "+
+				"%5.0f probe-bytes\n",
 			cases[index].name,
 			total.shardTime.Seconds()*1e6/count,
 			total.rankTime.Seconds()*1e6/count,
@@ -128,6 +131,7 @@ func (c *collection) replayCases(cases []searchCase) {
 				total.listCount,
 			)/count,
 			float64(total.codeCount)/count,
+			float64(total.compactCount)/count,
 			float64(total.rowCount)/count,
 			recalls[index],
 			float64(total.probeBytes)/count,

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -36,15 +37,27 @@ func selectZipf(fraction float64, count int) int {
 	return min(int(math.Pow(float64(count+1), fraction)), count) - 1
 }
 
-// describeProduct gives a tenth of the products a category that is unrelated to their vectors.
-func describeProduct(rank int64, nearestCategory float64) product {
-	hash := dataset.Hash(uint64(rank))
-	result := product{
-		category: int(nearestCategory), brand: selectZipf(float64(rank)/rankCount, brandCount),
-		isInStock: hash%100 < 85, price: float32(math.Pow(1000, float64(hash>>40)/(1<<24))),
+// getProducts returns the product of each rank. Its category is -1 if that is the nearest one, and otherwise, for a
+// tenth of the products, unrelated to their vectors.
+var getProducts = sync.OnceValue(func() []product {
+	products := make([]product, rankCount)
+	for rank := range products {
+		hash := dataset.Hash(uint64(rank))
+		products[rank] = product{
+			category: -1, brand: selectZipf(float64(rank)/rankCount, brandCount),
+			isInStock: hash%100 < 85, price: float32(math.Pow(1000, float64(hash>>40)/(1<<24))),
+		}
+		if hash/100%10 == 0 {
+			products[rank].category = int(hash / 1000 % categoryCount)
+		}
 	}
-	if hash/100%10 == 0 {
-		result.category = int(hash / 1000 % categoryCount)
+	return products
+})
+
+func describeProduct(rank int64, nearestCategory float64) product {
+	result := getProducts()[rank]
+	if result.category < 0 {
+		result.category = int(nearestCategory)
 	}
 	return result
 }
@@ -93,9 +106,6 @@ func filterProducts(query, category int, hasBrands bool) rowFilter {
 		conditions = append(conditions, fmt.Sprintf("price >= %g and price < %g", bounds[low], bounds[high]))
 	}
 	return rowFilter{strings.Join(conditions, " and "), func(rank int64, zone float64) bool {
-		if category >= 0 && int(zone) != category && dataset.Hash(uint64(rank))/100%10 != 0 {
-			return false
-		}
 		row := describeProduct(rank, zone)
 		return row.isInStock && (category < 0 || row.category == category) &&
 			(!hasBrands || slices.Contains(brands, row.brand)) && bounds[low] <= row.price && row.price < bounds[high]

@@ -41,6 +41,8 @@ func main() {
 	emitMaskRange()
 	emitRankKeys()
 	emitQuantizeRoots()
+	emitScoreNibbleRows()
+	emitQuantizeNibbles()
 	Generate()
 }
 

@@ -198,3 +198,18 @@ func (l level) countAtMost(values []byte, limit byte) int {
 	}
 	return countAtMostAVX2(&values[0], count, uint64(limit)) + countAtMostPortable(values[count:], limit)
 }
+
+func (l level) quantizeNibbles(values []float32, inverseStep float32, row []byte) (dot, squaredNorm float32) {
+	if l == levelPortable {
+		return quantizeNibblesPortable(values, inverseStep, row)
+	}
+	return quantizeNibblesAVX2(&values[0], len(values), inverseStep, &row[0])
+}
+
+func (l level) scoreNibbleRows(rows []*byte, query []int8, offset int32, scores []NibbleRowScore) {
+	if l == levelPortable {
+		scoreNibbleRowsPortable(rows, query, offset, scores)
+		return
+	}
+	scoreNibbleRowsAVX2(&rows[0], len(rows), &query[0], len(query)/2, offset, (*byte)(unsafe.Pointer(&scores[0])))
+}

@@ -58,3 +58,11 @@ func (level) quantizeRoots(values []float32, levels []byte, offset, scale float3
 func (level) countAtMost(values []byte, limit byte) int { return countAtMostPortable(values, limit) }
 
 func prefetchElements(*byte, int, *uint32, int) {}
+
+func (level) quantizeNibbles(values []float32, inverseStep float32, row []byte) (dot, squaredNorm float32) {
+	return quantizeNibblesPortable(values, inverseStep, row)
+}
+
+func (level) scoreNibbleRows(rows []*byte, query []int8, offset int32, scores []NibbleRowScore) {
+	scoreNibbleRowsPortable(rows, query, offset, scores)
+}

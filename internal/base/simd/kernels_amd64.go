@@ -85,3 +85,9 @@ func rankKeysAVX2(keys *int32, ranks *int32, count int)
 
 //go:noescape
 func quantizeRootsAVX2(values *float32, levels *byte, count int, offset float32, scale float32)
+
+//go:noescape
+func scoreNibbleRowsAVX2(rows **byte, count int, query *int8, byteCount int, offset int32, scores *byte)
+
+//go:noescape
+func quantizeNibblesAVX2(values *float32, count int, inverseStep float32, row *byte) (dot float32, squaredNorm float32)

@@ -2370,3 +2370,205 @@ group:
 	JG           group
 	VZEROUPPER
 	RET
+
+// func scoreNibbleRowsAVX2(rows **byte, count int, query *int8, byteCount int, offset int32, scores *byte)
+// Requires: AVX, AVX2, MMX+
+TEXT ·scoreNibbleRowsAVX2(SB), NOSPLIT, $0-48
+	MOVQ         rows+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         query+16(FP), DX
+	MOVQ         byteCount+24(FP), BX
+	MOVQ         scores+40(FP), SI
+	MOVL         offset+32(FP), DI
+	MOVL         $0x0f0f0f0f, R8
+	VMOVD        R8, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x00010001, R8
+	VMOVD        R8, X1
+	VPBROADCASTD X1, Y1
+
+row:
+	VXORPS Y2, Y2, Y2
+	MOVQ   (AX), R8
+	MOVQ   128(AX), R9
+	XORQ   R10, R10
+
+block:
+	PREFETCHT0   (R9)(R10*1)
+	VMOVDQU      (R8)(R10*1), Y3
+	VPSRLW       $0x04, Y3, Y4
+	VPAND        Y0, Y3, Y3
+	VPAND        Y0, Y4, Y4
+	VPMADDUBSW   (DX)(R10*2), Y3, Y3
+	VPMADDUBSW   32(DX)(R10*2), Y4, Y4
+	VPADDW       Y3, Y4, Y4
+	VPMADDWD     Y1, Y4, Y4
+	VPADDD       Y4, Y2, Y2
+	ADDQ         $0x20, R10
+	CMPQ         R10, BX
+	JB           block
+	PREFETCHT0   7(R9)(R10*1)
+	MOVQ         (R8)(R10*1), R8
+	MOVQ         R8, (SI)
+	VEXTRACTF128 $0x01, Y2, X3
+	VPADDD       X3, X2, X2
+	VPERMILPS    $0x4e, X2, X3
+	VPADDD       X3, X2, X2
+	VMOVSHDUP    X2, X3
+	VPADDD       X3, X2, X2
+	VMOVD        X2, R8
+	ADDL         R8, R8
+	SUBL         DI, R8
+	MOVL         R8, 8(SI)
+	ADDQ         $0x0c, SI
+	ADDQ         $0x08, AX
+	DECQ         CX
+	JNZ          row
+	VZEROUPPER
+	RET
+
+// func quantizeNibblesAVX2(values *float32, count int, inverseStep float32, row *byte) (dot float32, squaredNorm float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·quantizeNibblesAVX2(SB), NOSPLIT, $0-40
+	MOVQ         values+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         row+24(FP), DX
+	VBROADCASTSS inverseStep+16(FP), Y0
+	MOVL         $0x41000000, BX
+	VMOVD        BX, X1
+	VPBROADCASTD X1, Y1
+	MOVL         $0x41700000, BX
+	VMOVD        BX, X2
+	VPBROADCASTD X2, Y2
+	MOVL         $0x40f00000, BX
+	VMOVD        BX, X3
+	VPBROADCASTD X3, Y3
+	VXORPS       Y4, Y4, Y4
+	VXORPS       Y5, Y5, Y5
+	VXORPS       Y6, Y6, Y6
+
+block:
+	VMOVUPS      (AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y9
+	VCVTDQ2PS    Y9, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VMOVUPS      128(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y10
+	VCVTDQ2PS    Y10, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VPSLLD       $0x04, Y10, Y10
+	VPOR         Y10, Y9, Y9
+	VEXTRACTI128 $0x01, Y9, X10
+	VPACKUSDW    X10, X9, X9
+	VPACKUSWB    X9, X9, X9
+	VMOVQ        X9, (DX)
+	VMOVUPS      32(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y9
+	VCVTDQ2PS    Y9, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VMOVUPS      160(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y10
+	VCVTDQ2PS    Y10, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VPSLLD       $0x04, Y10, Y10
+	VPOR         Y10, Y9, Y9
+	VEXTRACTI128 $0x01, Y9, X10
+	VPACKUSDW    X10, X9, X9
+	VPACKUSWB    X9, X9, X9
+	VMOVQ        X9, 8(DX)
+	VMOVUPS      64(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y9
+	VCVTDQ2PS    Y9, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VMOVUPS      192(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y10
+	VCVTDQ2PS    Y10, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VPSLLD       $0x04, Y10, Y10
+	VPOR         Y10, Y9, Y9
+	VEXTRACTI128 $0x01, Y9, X10
+	VPACKUSDW    X10, X9, X9
+	VPACKUSWB    X9, X9, X9
+	VMOVQ        X9, 16(DX)
+	VMOVUPS      96(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y9
+	VCVTDQ2PS    Y9, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VMOVUPS      224(AX), Y7
+	VMULPS       Y0, Y7, Y8
+	VADDPS       Y1, Y8, Y8
+	VMAXPS       Y4, Y8, Y8
+	VMINPS       Y2, Y8, Y8
+	VCVTTPS2DQ   Y8, Y10
+	VCVTDQ2PS    Y10, Y8
+	VSUBPS       Y3, Y8, Y8
+	VFMADD231PS  Y8, Y7, Y5
+	VFMADD231PS  Y8, Y8, Y6
+	VPSLLD       $0x04, Y10, Y10
+	VPOR         Y10, Y9, Y9
+	VEXTRACTI128 $0x01, Y9, X10
+	VPACKUSDW    X10, X9, X9
+	VPACKUSWB    X9, X9, X9
+	VMOVQ        X9, 24(DX)
+	ADDQ         $0x00000100, AX
+	ADDQ         $0x20, DX
+	SUBQ         $0x40, CX
+	JG           block
+	VEXTRACTF128 $0x01, Y5, X0
+	VADDPS       X0, X5, X5
+	VPERMILPS    $0x4e, X5, X0
+	VADDPS       X0, X5, X5
+	VMOVSHDUP    X5, X0
+	VADDPS       X0, X5, X5
+	VMOVSS       X5, dot+32(FP)
+	VEXTRACTF128 $0x01, Y6, X0
+	VADDPS       X0, X6, X6
+	VPERMILPS    $0x4e, X6, X0
+	VADDPS       X0, X6, X6
+	VMOVSHDUP    X6, X0
+	VADDPS       X0, X6, X6
+	VMOVSS       X6, squaredNorm+36(FP)
+	VZEROUPPER
+	RET

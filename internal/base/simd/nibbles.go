@@ -10,8 +10,8 @@ const (
 	NibbleBlockRows = 16
 	// An element is its row's scale times (nibble - nibbleCenter).
 	nibbleCenter = 7.5
-	// nibbleStep is the scale with the lowest squared error for normal elements of variance 1.
-	nibbleStep = 0.335
+	// NibbleStep is the scale with the lowest squared error for normal elements of variance 1.
+	NibbleStep = 0.335
 	// The hardware prefetcher loads the bytes after maxNibblePrefetch.
 	maxNibblePrefetch = 6144
 )
@@ -41,7 +41,7 @@ func NewNibbleMatrix(rowCount, dimension int) NibbleMatrix {
 func (m *NibbleMatrix) SetRow(row int, values []float32) {
 	block := m.data[row/NibbleBlockRows*m.blockSize:][4*(row%NibbleBlockRows) : m.blockSize]
 	values = values[:m.dimension]
-	scale := nibbleStep * float32(math.Sqrt(float64(Dot(values, values))/float64(len(values))))
+	scale := NibbleStep * float32(math.Sqrt(float64(Dot(values, values))/float64(len(values))))
 	if !(scale > 1e-30 && scale <= math.MaxFloat32) {
 		scale = 0
 		clear(values)

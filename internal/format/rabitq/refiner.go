@@ -40,13 +40,28 @@ func (r RefinedRow) EncodeResidual(residual *Residual) {
 	binary.LittleEndian.PutUint32(r[4:], math.Float32bits(scale))
 }
 
+// deviationPerScale holds because rounding is uniform within one step, and a distance has twice the inner product.
+const deviationPerScale = 0.5773503 // 2 / sqrt(12)
+
+func (r RefinedRow) getFactors() (bias, scale float32) {
+	return math.Float32frombits(binary.LittleEndian.Uint32(r)), math.Float32frombits(binary.LittleEndian.Uint32(r[4:]))
+}
+
+// DecodeRow sets values to centroid plus the residual. deviation is that of EstimateDistance.
+func (r RefinedRow) DecodeRow(centroid, values []float32) (bias, deviation float32) {
+	bias, scale := r.getFactors()
+	codes := column.Cast[int8]([]byte(r[refinedHeaderSize:]))
+	centroid, values = centroid[:len(codes)], values[:len(codes)]
+	for index, code := range codes {
+		values[index] = centroid[index] + scale*float32(code)
+	}
+	return bias, deviationPerScale * scale
+}
+
 // EstimateDistance returns the estimate-space distance minus |query - centroid|^2, and its standard deviation divided
 // by |query - centroid|.
 func (r RefinedRow) EstimateDistance(query []float32) (term, deviation float32) {
-	// Rounding is uniform within one step, and the distance holds twice the inner product.
-	const deviationPerScale = 0.5773503 // 2 / sqrt(12)
 	dot := simd.DotInt8(query, column.Cast[int8]([]byte(r[refinedHeaderSize:])))
-	bias := math.Float32frombits(binary.LittleEndian.Uint32(r))
-	scale := math.Float32frombits(binary.LittleEndian.Uint32(r[4:]))
+	bias, scale := r.getFactors()
 	return bias - 2*scale*dot, deviationPerScale * scale
 }

@@ -21,6 +21,8 @@ const (
 type candidate struct {
 	// bound is a probable lower bound of the metric's distance.
 	bound float32
+	// rowBound is at least bound. A compact row makes it much tighter.
+	rowBound float32
 	// slice is an index into sliceQueue.slices, and position is in that slice.
 	slice, position uint32
 	source, row     uint32
@@ -28,7 +30,10 @@ type candidate struct {
 
 // candidateBatch is the scratch memory of rerankBatch.
 type candidateBatch struct {
-	batch, sortedBatch  [batchRows]candidate
+	batch               [simd.MaxQueuedNibbleRows]candidate
+	compactQueue        simd.NibbleRowQueue
+	compactIndexes      [simd.MaxQueuedNibbleRows]uint8
+	sortedBatch         [batchRows]candidate
 	batchRows           [batchRows]uint32
 	sortKeys, sortRanks [batchRows]int32
 }
@@ -122,17 +127,37 @@ func (s *Searcher) rerankUpTo(p *plan, cutoff float32) {
 			if s.isPruned(p, bound) || state.masks != nil && !testBit(state.masks, position) {
 				continue
 			}
-			if len(state.firstRead) > 0 {
+			if len(state.rowMap) > 0 || len(state.firstRead) > 0 && s.compactRows[source] == nil {
 				simd.PrefetchValue(&state.firstRead[position])
 			}
-			s.batch[count] = candidate{bound: bound, slice: slice, position: position, source: source}
-			if count++; count == batchRows {
-				s.rerankBatch(p, s.batch[:])
+			s.batch[count] = candidate{bound: bound, rowBound: bound, slice: slice, position: position, source: source}
+			if count++; count == len(s.batch) {
+				s.rerankCandidates(p, s.batch[:])
 				count = 0
 			}
 		}
 	}
-	s.rerankBatch(p, s.batch[:count])
+	s.rerankCandidates(p, s.batch[:count])
+}
+
+// rerankCandidates reranks those of candidates that can be results or evidence, in batches.
+func (s *Searcher) rerankCandidates(p *plan, candidates []candidate) {
+	candidates = s.resolveRows(candidates)
+	s.tightenBounds(p, candidates)
+	count := 0
+	for index := range candidates {
+		entry := &candidates[index]
+		if entry.rowBound > s.threshold && entry.bound > p.evidenceLimit {
+			continue
+		}
+		s.sources[entry.source].prefetchOrigin(entry.row)
+		candidates[count] = *entry
+		if count++; count == batchRows {
+			s.rerankBatch(p, candidates[:count])
+			count = 0
+		}
+	}
+	s.rerankBatch(p, candidates[:count])
 }
 
 // isPruned reports whether a row with bound is neither a result nor evidence.
@@ -150,7 +175,6 @@ func (s *Searcher) resolveRows(batch []candidate) []candidate {
 			entry.row = source.Buffer.lists[s.slices[entry.slice].List].list.Load().getRows()[entry.position]
 		case len(rowMap) > 0:
 			entry.row = rowMap[entry.position]
-			source.prefetchOrigin(entry.row)
 		default:
 			entry.row = entry.position
 		}
@@ -195,10 +219,10 @@ func (s *Searcher) matchRows(source uint32, rows []uint32) (mask uint64) {
 	return mask
 }
 
-// sortBatch orders the candidates by their bounds, except for the lowest bits of those.
+// sortBatch orders the candidates by rowBound, except for the lowest bits of that.
 func (b *candidateBatch) sortBatch(batch []candidate) []candidate {
 	for index := range batch {
-		b.sortKeys[index] = int32(makeScoreKey(batch[index].bound, 0)>>32^1<<31)&^(batchRows-1) | int32(index)
+		b.sortKeys[index] = int32(makeScoreKey(batch[index].rowBound, 0)>>32^1<<31)&^(batchRows-1) | int32(index)
 	}
 	simd.RankKeys(&b.sortKeys, &b.sortRanks, len(batch))
 	for index := range batch {
@@ -212,12 +236,12 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 	if len(batch) == 0 || s.query.Checkpoint.ShouldStop(time.Duration(len(batch))*rerankTime) {
 		return
 	}
-	batch = s.sortBatch(s.filterCandidates(s.applyQuotas(s.resolveRows(batch))))
+	batch = s.sortBatch(s.filterCandidates(s.applyQuotas(batch)))
 	var pending [rerankPrefetchRows]storedRow
 	loadedCount := 0
 	for index := range batch {
 		for ; loadedCount < min(index+rerankPrefetchRows, len(batch)); loadedCount++ {
-			if next := &batch[loadedCount]; !(next.bound > s.threshold) && !s.isLosingDuplicate(next) {
+			if next := &batch[loadedCount]; !(next.rowBound > s.threshold) && !s.isLosingDuplicate(next) {
 				s.prefetchCandidate(p, next, &pending[loadedCount%rerankPrefetchRows])
 			} else {
 				pending[loadedCount%rerankPrefetchRows].data = nil
@@ -225,7 +249,7 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 		}
 		entry, row, belowRangeCount := &batch[index], &pending[index%rerankPrefetchRows], s.belowRangeCount
 		slice := &s.slices[entry.slice]
-		if row.data != nil && !(entry.bound > s.threshold) {
+		if row.data != nil && !(entry.rowBound > s.threshold) {
 			s.rerankRow(p, hitEntry{Hit{Source: entry.source, Row: entry.row}, entry.bound}, row)
 		}
 		if entry.bound < p.evidenceLimit && s.belowRangeCount == belowRangeCount {

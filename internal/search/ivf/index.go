@@ -16,6 +16,8 @@ type Index struct {
 	refiner  rabitq.Refiner
 	// origins is empty unless the index is merged.
 	origins Origins
+	// compactRows has a simd nibble row for each row of a merged index, or is nil.
+	compactRows []byte
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32
@@ -70,6 +72,7 @@ func (x *Index) VisitMemory(visit func([]byte)) {
 	visit(unsafe.Slice((*byte)(unsafe.Pointer(&x.groups[0])), len(x.groups)*int(unsafe.Sizeof(x.groups[0]))))
 	visit(column.Cast[byte](x.filledLists))
 	visit(column.Cast[byte](x.origins.entries))
+	visit(x.compactRows)
 }
 
 // RowCount returns the number of indexed rows.

@@ -34,6 +34,8 @@ type Searcher struct {
 	plans []plan
 	// states has one entry per source.
 	states []sourceState
+	// compactRows has those of each source, or nil if the search does not use them.
+	compactRows [][]byte
 	// exactSources are scanned row by row.
 	exactSources []uint32
 	// ranker serves Codebook.Rank.
@@ -57,7 +59,7 @@ type Searcher struct {
 
 // Statistics counts the work of one search.
 type Statistics struct {
-	ProbedLists, ScannedCodes, RefinedRows, ExactRows int
+	ProbedLists, ScannedCodes, CompactRows, RefinedRows, ExactRows int
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
@@ -209,6 +211,7 @@ func GetShareCount(k int, hashFraction float32) int {
 func (s *Searcher) dropReferences() {
 	s.query, s.sources, s.hits.compareTies = Query{}, nil, nil
 	clear(s.states)
+	clear(s.compactRows)
 	s.clearSlices()
 	clear(s.stepRuns)
 	s.stepRuns = s.stepRuns[:0]
