@@ -31,6 +31,8 @@ const (
 	FilterStructure_FILTER_STRUCTURE_COPIED_COLUMN FilterStructure = 2
 	// A verified copy of the field's files in memory. Any search of the field needs it, also one without a filter.
 	FilterStructure_FILTER_STRUCTURE_RESIDENT_COLUMN FilterStructure = 3
+	// 4-bit rows in the merged indexes of all vector fields. The field of the use is the primary key.
+	FilterStructure_FILTER_STRUCTURE_COMPACT_ROWS FilterStructure = 4
 )
 
 // Enum value maps for FilterStructure.
@@ -40,12 +42,14 @@ var (
 		1: "FILTER_STRUCTURE_SCALAR_INDEX",
 		2: "FILTER_STRUCTURE_COPIED_COLUMN",
 		3: "FILTER_STRUCTURE_RESIDENT_COLUMN",
+		4: "FILTER_STRUCTURE_COMPACT_ROWS",
 	}
 	FilterStructure_value = map[string]int32{
 		"FILTER_STRUCTURE_UNSPECIFIED":     0,
 		"FILTER_STRUCTURE_SCALAR_INDEX":    1,
 		"FILTER_STRUCTURE_COPIED_COLUMN":   2,
 		"FILTER_STRUCTURE_RESIDENT_COLUMN": 3,
+		"FILTER_STRUCTURE_COMPACT_ROWS":    4,
 	}
 )
 
@@ -2894,12 +2898,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
 	"\x12operator_requested\x18\x02 \x01(\bR\x11operatorRequested\x12\x1c\n" +
 	"\tpermitted\x18\x03 \x01(\bR\tpermitted\x125\n" +
-	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested*\xa0\x01\n" +
+	"\x16decommission_requested\x18\x19 \x01(\bR\x15decommissionRequested*\xc3\x01\n" +
 	"\x0fFilterStructure\x12 \n" +
 	"\x1cFILTER_STRUCTURE_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dFILTER_STRUCTURE_SCALAR_INDEX\x10\x01\x12\"\n" +
 	"\x1eFILTER_STRUCTURE_COPIED_COLUMN\x10\x02\x12$\n" +
-	" FILTER_STRUCTURE_RESIDENT_COLUMN\x10\x03*a\n" +
+	" FILTER_STRUCTURE_RESIDENT_COLUMN\x10\x03\x12!\n" +
+	"\x1dFILTER_STRUCTURE_COMPACT_ROWS\x10\x04*a\n" +
 	"\x0eDatabaseChange\x12\x19\n" +
 	"\x15DATABASE_CHANGE_ALTER\x10\x00\x12\x1a\n" +
 	"\x16DATABASE_CHANGE_CREATE\x10\x01\x12\x18\n" +

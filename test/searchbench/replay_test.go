@@ -43,7 +43,7 @@ type replayTotals struct {
 	searchCount                    float64
 	rankTime, shardTime            time.Duration
 	listCount, codeCount, rowCount int
-	compactCount                   int
+	candidateCount                 int
 	probeBytes                     int
 }
 
@@ -53,7 +53,7 @@ func (t *replayTotals) addWork(c *collection, sign int) {
 		total := replica.GetSearchStatistics()
 		t.listCount += sign * total.ProbedLists
 		t.codeCount += sign * total.ScannedCodes
-		t.compactCount += sign * total.CompactRows
+		t.candidateCount += sign * total.Candidates
 		t.rowCount += sign * (total.RefinedRows + total.ExactRows)
 	}
 }
@@ -122,7 +122,7 @@ func (c *collection) replayCases(cases []searchCase) {
 	for index, total := range totals {
 		count := max(total.searchCount, 1)
 		fmt.Printf(
-			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f compact %5.0f rows %.4f recall "+
+			"%-22s %6.0f shards-µs %4.0f rank-µs %7.0f lists %7.0f codes %5.0f candidates %5.0f rows %.4f recall "+
 				"%5.0f probe-bytes\n",
 			cases[index].name,
 			total.shardTime.Seconds()*1e6/count,
@@ -131,7 +131,7 @@ func (c *collection) replayCases(cases []searchCase) {
 				total.listCount,
 			)/count,
 			float64(total.codeCount)/count,
-			float64(total.compactCount)/count,
+			float64(total.candidateCount)/count,
 			float64(total.rowCount)/count,
 			recalls[index],
 			float64(total.probeBytes)/count,

@@ -133,6 +133,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		}
 		hits := searcher.Search(&e.query, e.vectorSources)
 		e.views[0].AddSearchStatistics(searcher.GetStatistics())
+		e.binding.RecordCandidates(searcher.GetStatistics().Candidates)
 		e.response.HitCounts[index] = uint32(len(hits))
 		e.response.IsExact = searcher.IsExact() && (index == 0 || e.response.IsExact)
 		if e.hits = append(e.hits, hits...); len(e.hits) > maxResultRows {

@@ -20,7 +20,8 @@ import (
 
 // Index maintains the structures of one collection. Its methods are safe for concurrent use.
 type Index struct {
-	uses *useList
+	uses       *useList
+	candidates candidateMeter
 	// updateMutex serializes the updates. It is taken before bindMutex.
 	updateMutex sync.Mutex
 	// bindMutex is held while the segments or the Binding of a loaded replica change.

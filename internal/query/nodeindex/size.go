@@ -18,10 +18,13 @@ func estimateListBytes(list []*Merged, needed *needs) (byteCount int) {
 	return byteCount
 }
 
-// estimateBytes returns the heap of m, with its copied columns, scalar indexes and ordered codes.
+// estimateBytes returns the heap of m, with its compact rows, copied columns, scalar indexes and ordered codes.
 func (m *Merged) estimateBytes(needed *needs) int {
 	index := m.Source.Index
 	byteCount := rabitq.GetCodesSize(index.RowCount(), index.Codebook().Dimension()) + index.RowCount()*originRowBytes
+	if index.HasCompactRows() {
+		byteCount += index.GetCompactBytes()
+	}
 	for _, values := range m.Table.Columns {
 		byteCount += len(values.Data)
 	}

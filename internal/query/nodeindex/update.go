@@ -146,6 +146,9 @@ func rebuildStale(ctx context.Context, g group, needed *needs, ratio int) (list 
 		}
 		for _, merged := range covering {
 			completed, err := merged.completeTable(ctx, set, needed)
+			if err == nil {
+				completed, err = completed.updateCompactRows(ctx, needed)
+			}
 			if err != nil {
 				return nil, err
 			}

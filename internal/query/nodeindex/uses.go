@@ -32,6 +32,7 @@ const (
 const (
 	scalarIndex  = seguepb.FilterStructure_FILTER_STRUCTURE_SCALAR_INDEX
 	copiedColumn = seguepb.FilterStructure_FILTER_STRUCTURE_COPIED_COLUMN
+	compactRows  = seguepb.FilterStructure_FILTER_STRUCTURE_COMPACT_ROWS
 )
 
 // use is the need of one structure for one target.
@@ -53,9 +54,10 @@ type use struct {
 
 // needs is the structures to build. It is immutable.
 type needs struct {
-	uses          []*use
-	scalarTargets []filter.IndexTarget
-	copiedColumns filter.ColumnSet
+	uses           []*use
+	scalarTargets  []filter.IndexTarget
+	copiedColumns  filter.ColumnSet
+	hasCompactRows bool
 	// undeclaredCount is the part of scalarTargets that maxScalarTargets bounds.
 	undeclaredCount int
 }
@@ -63,6 +65,10 @@ type needs struct {
 func newNeeds(uses []*use) *needs {
 	needed := &needs{uses: uses}
 	for _, known := range uses {
+		if known.structure == compactRows {
+			needed.hasCompactRows = true
+			continue
+		}
 		if known.structure == copiedColumn {
 			needed.copiedColumns |= known.target.GetColumns()
 			continue
@@ -168,8 +174,8 @@ func (l *useList) ensureUseLocked(target filter.IndexTarget, structure seguepb.F
 	return added
 }
 
-// isIndexUse reports whether encoded is for a structure of this package.
-func isIndexUse(encoded *seguepb.FilterUse) bool {
+// isFilterUse reports whether encoded is for a structure of this package that filters need.
+func isFilterUse(encoded *seguepb.FilterUse) bool {
 	return encoded.GetStructure() == scalarIndex || encoded.GetStructure() == copiedColumn
 }
 
@@ -177,7 +183,7 @@ func isIndexUse(encoded *seguepb.FilterUse) bool {
 func (l *useList) admitUseLocked(encoded *seguepb.FilterUse) *use {
 	structure := encoded.GetStructure()
 	target, err := filter.NewIndexTarget(l.schema, encoded.GetFieldId(), encoded.GetPath(), encoded.GetIsElements())
-	if err != nil || !isIndexUse(encoded) {
+	if err != nil || !isFilterUse(encoded) && structure != compactRows {
 		return nil
 	}
 	if needed := l.getNeeds(); needed.isFull(structure) && !target.Equal(l.keyTarget) {
@@ -261,7 +267,7 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 	for _, known := range previous.uses {
 		known.isDeclared, known.sharedExpiryTime = false, time.Time{}
 	}
-	if slices.ContainsFunc(shared, isIndexUse) {
+	if slices.ContainsFunc(shared, isFilterUse) {
 		l.initialExpiryTime = time.Time{}
 	}
 	for _, target := range declared {

@@ -75,7 +75,7 @@ type Replica struct {
 	latestDefinition *seguepb.CollectionRecord
 
 	// These are last, so that their stores do not invalidate the cache line of view.
-	probedLists, scannedCodes, compactRows, refinedRows, exactRows atomic.Int64
+	probedLists, scannedCodes, candidates, refinedRows, exactRows atomic.Int64
 }
 
 // NewReplica returns a replica without rows. It serves after the first LoadManifest.
@@ -241,7 +241,7 @@ func (r *Replica) WaitForSequence(ctx context.Context, endSequence uint64) error
 func (r *Replica) GetSearchStatistics() ivf.Statistics {
 	return ivf.Statistics{
 		ProbedLists: int(r.probedLists.Load()), ScannedCodes: int(r.scannedCodes.Load()),
-		CompactRows: int(r.compactRows.Load()),
+		Candidates:  int(r.candidates.Load()),
 		RefinedRows: int(r.refinedRows.Load()), ExactRows: int(r.exactRows.Load()),
 	}
 }
@@ -251,7 +251,7 @@ func (v *View) AddSearchStatistics(work ivf.Statistics) {
 	r := v.replica
 	r.probedLists.Add(int64(work.ProbedLists))
 	r.scannedCodes.Add(int64(work.ScannedCodes))
-	r.compactRows.Add(int64(work.CompactRows))
+	r.candidates.Add(int64(work.Candidates))
 	r.refinedRows.Add(int64(work.RefinedRows))
 	r.exactRows.Add(int64(work.ExactRows))
 }

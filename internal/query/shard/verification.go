@@ -69,12 +69,24 @@ func (s *RowSet) RecordKey(log *filecache.ReadLog, row int, checkpoint *preempt.
 // VerifyIndex checks the row map and the codes of a segment's vector index.
 func (s *RowSet) VerifyIndex(columnIndex int, checkpoint *preempt.Checkpoint) {
 	layout := s.Vectors[columnIndex].Index.GetLayout()
-	for _, data := range [][]byte{column.Cast[byte](layout.Rows), layout.Codes} {
-		for part := range slices.Chunk(data, verifiedStepBytes) {
-			duration := time.Duration(len(part) / verifiedBytesPerNanosecond)
-			if checkpoint.ShouldStop(duration) || s.segment.verifier.VerifyBytes(part) != nil {
-				return
-			}
+	s.verifyBytesInSteps(column.Cast[byte](layout.Rows), checkpoint)
+	s.verifyBytesInSteps(layout.Codes, checkpoint)
+}
+
+// VerifyRerankedRows checks what ivf.Source.AddCompactRows reads of the segment: its refined rows, or else its vectors.
+func (s *RowSet) VerifyRerankedRows(columnIndex int, checkpoint *preempt.Checkpoint) {
+	if data := s.Vectors[columnIndex].GetRefinedRows(); data != nil {
+		s.verifyBytesInSteps(data, checkpoint)
+	} else {
+		s.VerifyColumn(columnIndex, checkpoint)
+	}
+}
+
+func (s *RowSet) verifyBytesInSteps(data []byte, checkpoint *preempt.Checkpoint) {
+	for part := range slices.Chunk(data, verifiedStepBytes) {
+		duration := time.Duration(len(part) / verifiedBytesPerNanosecond)
+		if checkpoint.ShouldStop(duration) || s.segment.verifier.VerifyBytes(part) != nil {
+			return
 		}
 	}
 }

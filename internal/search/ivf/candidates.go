@@ -143,6 +143,7 @@ func (s *Searcher) rerankUpTo(p *plan, cutoff float32) {
 // rerankCandidates reranks those of candidates that can be results or evidence, in batches.
 func (s *Searcher) rerankCandidates(p *plan, candidates []candidate) {
 	candidates = s.resolveRows(candidates)
+	s.statistics.Candidates += len(candidates)
 	s.tightenBounds(p, candidates)
 	count := 0
 	for index := range candidates {

@@ -16,24 +16,29 @@ import (
 // The row is x = scale * elements + error, where error is orthogonal to x. So the estimate-space distance is
 // |q|^2 + bias - 2 * scale * <q, elements>, and its error depends only on the part of q that is orthogonal to x.
 const (
-	// A shorter vector has at most twice the cache lines of its compact row.
-	minCompactDimension = 64
 	// The low errorBits of the scale hold the root mean square of error, in units of scale / errorUnits.
 	errorBits, errorUnits = 8, 128
 	// minParallelShare discounts the part of q that is parallel to the elements, whose norm varies by a few percent.
-	minParallelShare = 0.9
+	minParallelShare = 0.85
 )
 
-// GetCompactBytes returns the memory that AddCompactRows adds, or 0 if compact rows would save no time.
+// GetCompactBytes returns the memory that AddCompactRows adds.
 func (x *Index) GetCompactBytes() int {
-	if x.codebook.Dimension() < minCompactDimension {
-		return 0
-	}
 	return x.RowCount() * simd.GetNibbleRowSize(x.codebook.CodeDimension)
 }
 
 // HasCompactRows reports whether the index is a result of AddCompactRows.
 func (x *Index) HasCompactRows() bool { return x.compactRows != nil }
+
+// RemoveCompactRows returns an index that shares everything else with x.
+func (x *Index) RemoveCompactRows() *Index {
+	result := *x
+	result.compactRows = nil
+	return &result
+}
+
+// GetRefinedRows returns the refined rows that a merged index reads of the source, or nil if it reads the vectors.
+func (s *Source) GetRefinedRows() []byte { return NewMember(s).refiner.Data }
 
 // AddCompactRows returns the merged Index of s with compact rows, which change the cost of a search but not its plan.
 // It reads the refined row of each row, or the vector of a row that has none. It returns nil if checkpoint stops.
@@ -77,18 +82,30 @@ func (e *compactEncoder) encodeList(list uint32, checkpoint *preempt.Checkpoint)
 	squaredCentroidNorm := e.codebook.centroidFactors[list].squaredNorm
 	for row, loadedEnd := start, start; row < end && !checkpoint.ShouldStop(time.Duration(len(values))); row++ {
 		for ; loadedEnd < min(row+rerankPrefetchRows, end); loadedEnd++ {
-			e.source.prefetchRow(&pending[loadedEnd%rerankPrefetchRows], loadedEnd, loadedEnd)
+			e.prefetchRow(&pending[loadedEnd%rerankPrefetchRows], loadedEnd)
 		}
 		encoded := e.rows[int(row)*rowSize:][:rowSize]
-		if stored := &pending[row%rerankPrefetchRows]; stored.isRefined {
+		switch stored := &pending[row%rerankPrefetchRows]; {
+		case stored.data == nil:
+			simd.SetNibbleRowHeader(encoded, -infinity, 0)
+		case stored.isRefined:
 			bias, deviation := rabitq.RefinedRow(stored.data).DecodeRow(e.centroid, values)
 			margin := refinedDeviations * deviation * computeSqrt(squaredCentroidNorm)
 			e.encodeRow(encoded, squaredCentroidNorm+bias-margin, squaredCentroidNorm+simd.Abs(bias), deviation/2)
-		} else {
+		default:
 			normTerm := e.codebook.TransformRow(e.source.decodeRow(row, &e.decoded), values)
 			e.encodeRow(encoded, simd.Dot(values, values)-normTerm, normTerm, 0)
 		}
 	}
+}
+
+// prefetchRow leaves stored without data if the member of row has left the index.
+func (e *compactEncoder) prefetchRow(stored *storedRow, row uint32) {
+	if member, _ := e.source.Index.origins.Locate(row); len(e.source.Members[member].vectors.Pages) == 0 {
+		stored.data = nil
+		return
+	}
+	e.source.prefetchRow(stored, row, row)
 }
 
 // encodeRow stores values, each of which has an error of elementDeviation already. magnitude is that of the terms of
@@ -158,7 +175,6 @@ func (s *Searcher) tightenBounds(p *plan, batch []candidate) {
 		return
 	}
 	p.prepareCompactQuery()
-	s.statistics.CompactRows += count
 	q, inverseSlope := &p.compactQuery, 1/p.slope
 	squaredElementNorm := float32(len(p.query)) / (simd.NibbleStep * simd.NibbleStep)
 	base, parallelFactor := p.squaredNorm-p.roundingError-p.intercept, minParallelShare/(4*squaredElementNorm)

@@ -60,7 +60,10 @@ type Searcher struct {
 
 // Statistics counts the work of one search.
 type Statistics struct {
-	ProbedLists, ScannedCodes, CompactRows, RefinedRows, ExactRows int
+	ProbedLists, ScannedCodes int
+	// Candidates have passed the bound of their codes.
+	Candidates             int
+	RefinedRows, ExactRows int
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
