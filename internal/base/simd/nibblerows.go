@@ -22,7 +22,9 @@ func GetNibbleRowDimension(dimension int) int {
 }
 
 // GetNibbleRowSize returns the bytes of a nibble row.
-func GetNibbleRowSize(dimension int) int { return GetNibbleRowDimension(dimension)/2 + nibbleRowHeaderSize }
+func GetNibbleRowSize(dimension int) int {
+	return GetNibbleRowDimension(dimension)/2 + nibbleRowHeaderSize
+}
 
 // QuantizeNibbles sets the elements of row to values * inverseStep, rounded to the nearest of -7.5, -6.5, ..., 7.5. It
 // returns the inner product of values and the elements, and the squared norm of those. The length of values is a result
@@ -98,7 +100,11 @@ func scoreNibbleRowsPortable(rows []*byte, query []int8, offset int32, scores []
 		}
 		header := row[len(query)/2:]
 		scores[index] = NibbleRowScore{
-			math.Float32frombits(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:]), 2*dot - offset,
+			math.Float32frombits(
+				binary.LittleEndian.Uint32(header),
+			),
+			binary.LittleEndian.Uint32(header[4:]),
+			2*dot - offset,
 		}
 	}
 }

@@ -23,7 +23,8 @@ func TestNibbleRowScoresMatchTheQuantizedElements(t *testing.T) {
 				var expectedDot, expectedNorm float64
 				for offset := range values {
 					doubled := 2*random.Int32N(16) - 15
-					if values[offset] = (float32(doubled)/2 + 0.9*(random.Float32()-0.5)) / inverseStep; index == 0 && offset < 64 {
+					if values[offset] = (float32(doubled)/2 + 0.9*(random.Float32()-0.5)) / inverseStep; index == 0 &&
+						offset < 64 {
 						doubled, values[offset] = 15, 100
 					}
 					score.DoubledDot += doubled * int32(query[offset])

@@ -69,8 +69,14 @@ type compactEncoder struct {
 func newCompactEncoder(source *Source, rows []byte) *compactEncoder {
 	c := source.Index.codebook
 	return &compactEncoder{
-		source: source, codebook: c, rows: rows,
-		values: make([]float32, simd.GetNibbleRowDimension(c.CodeDimension)), centroid: make([]float32, c.CodeDimension),
+		source:   source,
+		codebook: c,
+		rows:     rows,
+		values: make(
+			[]float32,
+			simd.GetNibbleRowDimension(c.CodeDimension),
+		),
+		centroid: make([]float32, c.CodeDimension),
 	}
 }
 

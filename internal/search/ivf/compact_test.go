@@ -35,7 +35,11 @@ func TestCompactRowsSaveReadsAndChangeNoHit(t *testing.T) {
 	t.Parallel()
 	// The dimension needs the padding of the codes, and that of a nibble row.
 	const dimension, rowCount = 80, 12_000
-	data, unlike := newSynthetic(dimension), dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: dimension, Seed: 99})
+	data, unlike := newSynthetic(
+		dimension,
+	), dataset.NewSynthetic(
+		dataset.SyntheticConfig{Dimension: dimension, Seed: 99},
+	)
 	rows, queries := dataset.GetRows(data, 0, rowCount), slices.Concat(getQueries(data, 45), getQueries(unlike, 45))
 	for _, metric := range allMetrics {
 		codebook := trainCodebook(t, rows, dimension, metric)
@@ -73,7 +77,12 @@ func TestCompactRowsChangeNoHitAmongDegenerateRows(t *testing.T) {
 	for _, metric := range allMetrics {
 		codebook := trainCodebook(t, rows, dimension, metric)
 		for _, codec := range allCodecs {
-			compareCompactRows(t, ivf.Query{Metric: metric}, queries, mergeAllRows(buildRun(t, codec, codebook, rows, 1)))
+			compareCompactRows(
+				t,
+				ivf.Query{Metric: metric},
+				queries,
+				mergeAllRows(buildRun(t, codec, codebook, rows, 1)),
+			)
 		}
 	}
 }
