@@ -27,7 +27,7 @@ Nothing below is in the product.
 The finer lists scan 54,000 codes instead of 73,000. Their slices cancel that, and the proxy's ranking rises from 63 to 74 µs. Screening also read every copy of a repeated vector, and needed to know which segments a request holds open.
 
 **Compact rows were not built, because index version 2 bounds their gain.** Its rows have 3 cache lines instead of 8, and an unfiltered search takes the same time: 613 and 612 µs, in separate runs. A copy in the merged
-order would also save the origins and the delete bits, which are 30 µs.
+order would also save the origins and the delete bits, which are 30 µs. They were [built later](compact-rows.md).
 
 ## Counted
 

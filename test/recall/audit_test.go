@@ -17,6 +17,18 @@ import (
 	"github.com/segue-db/segue/internal/search/recall"
 )
 
+// drawSyntheticRows returns queries like the rows if querySeed is 1.
+func drawSyntheticRows(rowCount, queryCount int, querySeed uint64) (vectors, queries [][]float32) {
+	const dimension = 64
+	rows := dataset.GetRows(dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: dimension, Seed: 1}), 0, rowCount)
+	source := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: dimension, Seed: querySeed})
+	for index := range uint64(queryCount) {
+		queries = append(queries, make([]float32, dimension))
+		source.FillQuery(index, dataset.Anywhere, queries[index])
+	}
+	return slices.Collect(slices.Chunk(rows, dimension)), queries
+}
+
 // auditedQuery caches the results of one query.
 type auditedQuery struct {
 	vector        []float32
@@ -80,21 +92,12 @@ func (c *collection) measureAuditedRecall(queries []auditedQuery, minProbeCount 
 func TestAuditsReachTheTargetWithoutTheStoppingRule(t *testing.T) {
 	t.Parallel()
 	const rowCount, queryCount = 60_000, 120
-	drawSynthetic := func(querySeed uint64) (vectors, queries [][]float32) {
-		rows := dataset.GetRows(dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: 64, Seed: 1}), 0, rowCount)
-		source := dataset.NewSynthetic(dataset.SyntheticConfig{Dimension: 64, Seed: querySeed})
-		for index := range uint64(queryCount) {
-			queries = append(queries, make([]float32, 64))
-			source.FillQuery(index, dataset.Anywhere, queries[index])
-		}
-		return slices.Collect(slices.Chunk(rows, 64)), queries
-	}
 	for name, shape := range map[string]struct {
 		minProbeCount float64
 		drawVectors   func() (vectors, queries [][]float32)
 	}{
-		"queries like the rows":   {6, func() (_, _ [][]float32) { return drawSynthetic(1) }},
-		"queries unlike the rows": {40, func() (_, _ [][]float32) { return drawSynthetic(2) }},
+		"queries like the rows":   {6, func() (_, _ [][]float32) { return drawSyntheticRows(rowCount, queryCount, 1) }},
+		"queries unlike the rows": {40, func() (_, _ [][]float32) { return drawSyntheticRows(rowCount, queryCount, 2) }},
 		"outside loose groups": {16, func() (vectors, queries [][]float32) {
 			vectors, _, queries = drawGroupedRows(rowCount, queryCount, 200, 0.8)
 			return vectors, queries
