@@ -144,6 +144,11 @@ The price is 2.6% of the nodes' time instead of 2% near the limit. A lower thres
 
 **An exact answer is not repeated.** The nodes now report it, so an audit starts when its search ends. At effort 5 it counts as an audit without a loss. At a higher effort it is skipped, because effort 5 might probe lists.
 
+**Two costs of many classes were bounded with it.** Both come from reading the code, and only seeded tests show their effect.
+
+- An audit is charged afterwards, and a class's first one has the full reference. So a new `shop` ran 400 of those within seconds. A rare class now also needs credit in its field's account.
+- One missed hit made the next 32 references full ones, also among 200 hits. Their number is now proportional to the missed share, and unchanged for 10 hits.
+
 ## The recall does not rest on the stopping rule's constants
 
 Those were [fitted to data sets](distinct-lists.md#method). We changed them, and ran the controller against real searches of 60,000 rows: 3,000 audits of 120 queries after the first 100. Each cell is the true recall with audits, and at a fixed effort 5.
