@@ -7,7 +7,7 @@ against about 2% for the true neighbors. The rule's confidence then grew only wh
 
 **Decision.** Such a search finds its 32 nearest rows in each shard, and may end by the ranks of their lists. That can only shorten it.
 
-- It applies to a difficulty of at least 3, with 524,288 matching rows, and not where the calibration shows groups.
+- It applies to a difficulty of at least 6, with 524,288 matching rows, and not where the calibration shows groups.
 - It starts at the calibrated count and 131,072 rows, and needs 24 distinct lists among the 32 rows.
 - The sample has exact distances, so it is equal in both index versions, and with or without [compact rows](compact-rows.md).
 
@@ -31,10 +31,10 @@ The threshold is at the 32nd hit instead of the shard's share of the results. Th
 | A loss of 0.04, with the lowered margin | 12,641, 1.7, 0.965 | 8,025, 0.6, 0.980 |
 | A loss of 0.08 | 10,396, 1.1, 0.944 | 6,017, 0.4, 0.964 |
 
-Equal work differed by up to 25% in time. The last two rows trade recall for time, and were rejected. In `test/recall`, which was written afterwards, a million 64-d rows in 2 shards went from 729,000 codes and 0.991 to 468,000 and 0.994.
-`headline`'s unfiltered searches went from 74,700 codes and 0.9750 to 74,000 and 0.9755.
+Equal work differed by up to 25% in time. The last two rows trade recall for time, and were rejected. In `test/recall`, which was written afterwards, a million 64-d rows in 2 shards went from 729,000 codes and 0.991 to 483,000 and 0.994. The table is for a difficulty from 3 on.
 
-**Cost.** Such a search computes about 100 more exact distances per shard. If its vectors are on a disk, those are reads.
+**Cost.** Such a search computes about 100 more exact distances per shard. If its vectors are on a disk, those are reads. The hardest queries of `headline` take the sample too, and save no list: its unfiltered
+searches rerank 473 rows instead of 405. With a difficulty from 3 on it was about 540, and with a limit on the centroid's distance instead 495.
 
 ## What failed
 

@@ -96,6 +96,8 @@ func (c *collection) replayCases(cases []searchCase) {
 	for index := range cases {
 		recalls[index] = c.measureRecall(&cases[index], expected[index])
 	}
+	// Those searches may have requested compact rows.
+	c.refreshViews()
 	var totals []replayTotals
 	c.b.Run("mix", func(b *testing.B) {
 		totals = make([]replayTotals, len(cases))

@@ -11,6 +11,8 @@ import (
 // and ends once the ranks of their lists show that few neighbors remain. See journal/search/hit-ranks.md.
 const (
 	sampledHitCount = minEvidenceRows
+	// The sample doubles the reranked rows, which an easier query does not gain back.
+	minSampledDifficulty = 2 * highDifficulty
 	// minSampledRows of the collection must match, so that the sample can end a search of maxCheapRows early.
 	minSampledRows = 4 * maxCheapRows
 )
@@ -29,7 +31,7 @@ func (s *Searcher) canSampleHits(p *plan) bool {
 	query := &s.query
 	isPlain := query.ProbeCount <= 0 && query.Quota == nil && query.MinDistance == nil && query.MaxDistance == nil &&
 		query.Effort != ReferenceEffort && len(s.plans) == 1 && len(s.visits) == 0 && !s.hasMaxMargin
-	return isPlain && p.difficulty >= highDifficulty && p.codebook.getGroupingFactor() <= 1 &&
+	return isPlain && p.difficulty >= minSampledDifficulty && p.codebook.getGroupingFactor() <= 1 &&
 		p.countMatches() >= minSampledRows*query.HashFraction &&
 		!slices.ContainsFunc(p.sources, func(r probedSource) bool { return r.layout != nil && len(r.layout.Rows) > 0 })
 }
