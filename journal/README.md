@@ -36,6 +36,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The read scheduler](search/read-scheduler.md)
 - [The worst window is a burst on a busy host](search/peak-load.md)
 - [The cost of a search outside the index](search/request-cost.md)
+- [The cost of a call, with many nodes on a saturated host](search/many-nodes.md)
 - [The transport between proxy and query node](search/read-transport.md)
 - [Recall audits select the search effort](search/recall-audits.md)
 - [Rows that the stored index cannot find](search/regions.md)
@@ -144,6 +145,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [What the small benchmarks did not predict](measurements/full-size-runs.md)
 - [The upgrade of 101 million rows](measurements/hundred-million-rows.md)
 - [The upgrade of 250 million rows](measurements/250-million-rows.md)
+- [The cost of the load generator](measurements/generator-cost.md)
 - [The cost of an idle cluster](measurements/idle-cost.md)
 - [The upgrade on 60 query machines](measurements/sixty-machines.md)
 - [Synthetic vectors](measurements/synthetic-dataset.md)

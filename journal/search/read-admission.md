@@ -170,6 +170,22 @@ An earlier pair had 107% and 80% of very different capacities, at 4,025 and 4,24
 Calls that a connection's reader has no time for now start in batches, whose refusals share a packet. With a proxy of one core at 4 times the capacity, the slowest strong search took 249 ms, against 540 ms on 5ea03d1 (one run each).
 With one core fewer for the client, it had taken 9.8 s on 5ea03d1, so a saturated client probably caused the delays in the first limit below.
 
+## A surge exceeds the usual rate
+
+The delay of 0.25 s broke the full `overload`: three runs had an admitted p99 of 54, 79 and 103 ms, and 4.3, 8.1 and 8.5 times the other collection's p99. At 20,000 excess reads/s, about 6,000 were suspended and then refused at once.
+That is the probable cause; no profile of that moment exists. A p99 of 10 s is set by its worst 100 ms.
+
+The timer told a surge from a slowdown by waiting. But the two differ from the start: a slowdown lowers the completions, and leaves the arrivals at the rate that the queue has been answering. So a surge must also exceed twice
+that *usual rate*, an average over 1 s that steep growth does not update. A slowdown of any length is now a burst, whose excess is suspended for up to 9 s. Refusals also have their own run queue, so they precede no read that has its turn.
+The two changes were not timed apart.
+
+| Full `overload`, three runs | With the timer | Without | Target |
+| --- | --- | --- | --- |
+| Admitted p99, ms | 54, 79, 103 | 38, 38, 33 | 50 |
+| The other collection's p99 in the surge, of its baseline | 4.3, 8.1, 8.5 | 2.58, 1.84, 1.95 | 2 |
+
+The run that **missed** had 1.9 stolen cores, and the other two have little margin. The runs were not alternated. The existing tests are unchanged. With 12 seeds, they fail 4 times without the timer and 5 times with it, in the same two tests.
+
 ## Limits
 
 - A proxy that cannot even refuse as fast as reads arrive delays all of them in its sockets. With 2 processors on a saturated host, 4 times the capacity delayed strong reads by 3.3 s before the deferral, and by 6.2 s with it (one run each).
