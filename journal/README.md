@@ -148,5 +148,6 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The cost of the load generator](measurements/generator-cost.md)
 - [The cost of an idle cluster](measurements/idle-cost.md)
 - [The upgrade on 60 query machines](measurements/sixty-machines.md)
+- [The shop's features at 100,000 and 10 million rows](measurements/shop-features.md)
 - [Synthetic vectors](measurements/synthetic-dataset.md)
 - [What makes the worst window](measurements/worst-window.md)

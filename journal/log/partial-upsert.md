@@ -73,8 +73,27 @@ Rows/s, with the p50 in ms. One run of 6 s each, 100 rows per call, 2 proxies an
 | Uniform | 96 | 5,630 (1,573) | 4,380 (1,941) | 10,900 (696) |
 | Uniform | 192 | | | 16,300 (974) |
 
+## The second attempt
+
+The chains of two proxies alternate, and each loses its first attempt to the other. **Wrong guess:** that this attempt was the cost. A trace showed that it runs during the other proxy's turn. But the second attempt took no
+new key, so it carried only 16 or 31 of 47 waiting calls, and each call waited for two turns of its proxy.
+
+| Change, each on top of the previous | Zipf keys | Uniform keys |
+| --- | --- | --- |
+| Before | 21.0, 24.7, 24.4 | 13.4, 20.0, 18.8 |
+| The second attempt takes any key. Only later ones keep to the reserved keys, so they still end. | 25.3, 30.2, 31.4 | 10.3, 14.2, 13.8 |
+| Successors are encoded in parallel, and a patch looks up each key once instead of once per column. | 28.9, 38.8, 38.5 | 11.7, 13.9, 15.5 |
+| While most calls share keys, all join one queue, and its call with the most logs becomes the head. | 25.4, 32.6, 28.5 | 20.4, 23.3, 22.0 |
+
+These are thousands of rows/s in three alternating runs on 100,000 rows, by [this method](../measurements/shop-features.md), at a load of 50 to 170.
+
+With uniform keys, the first calls of each round shared no key, and ran alone. Each made a chain of the other proxy fail in one log. The partly logged calls then formed dozens of small queues, which did the same.
+One queue for new calls alone gained nothing (10.4 with 96 callers), until the partly logged ones joined it too (14.1). One queue at all times would make calls that rarely share keys take turns.
+
+The last change was slower with Zipf keys in three more pairs at a load of 200 (17.3, 17.4, 22.5 against 20.5, 23.0, 28.1). Its trace shows the same single queue, and the cause is not known.
+
 ## Open
 
-The chains of two proxies alternate, and each loses its first attempt to the other, so calls that share keys stay below 25,000 rows/s. Reserving the keys with the token would save that attempt.
+Two proxies take turns, each of which lasts for the slowest of the logs' PUTs and one read. With uniform keys a small first attempt reserves too few keys to keep that order in every log, so they stay below 25,000 rows/s on 100,000 rows.
 
 The Node SDK 2.6.17 sends null for a nullable field that only some rows of the request have, which a run on a cluster confirmed. The request equals one with explicit nulls.

@@ -81,3 +81,20 @@ A search for fewer than 5 rows is therefore plain. The chosen option has 0.99 on
 
 On the cluster of [Cost](#cost), with 1 million rows, `category` now costs 3.0 times a plain search (was 5.0), and 5.9 times with size 3 (was 10.0), **which still misses the target**. Those are means of two runs after a first one,
 not alternated with the former build. The recall over 30 queries fell to 0.970 and 0.989. The other four grouped searches cost 1.5 to 2.4 times a plain one, at a recall of 1.
+
+## Groups of uneven sizes
+
+At [10 million rows](../measurements/shop-features.md), filling 10 sellers with Zipf frequencies cost 6.9 times a plain search. The search went on until the seller with 100 rows was full, and scanned the one with 300,000 in all those lists.
+A node now asks the field's index for each group's row count, and searches classes of similar counts separately. The second read on one node of 5 million rows, in single runs of 150 queries:
+
+| Classes | `seller`, ms | Scanned codes | `category`, ms | Scanned codes |
+| --- | --- | --- | --- | --- |
+| One, with a quota (before) | 7.4 | 154,000 | 6.1 | 344,000 |
+| One, plain rounds | 3.9 | 40,000 | 10.5 | 608,000 |
+| One for each group above 500 rows | 2.8 | 16,000 | 10.0 | 570,000 |
+| **Counts within a ratio of 8, and one class up to 3,000 rows** (the code has 2,048) | 2.4 | 29,000 | 5.3 | 297,000 |
+| The same without quotas | 2.2 | 21,000 | 9.0 | 605,000 |
+| The same with the nearest group alone (another run, in which the chosen option took 4.4 to 6.2) | | | 4.4 | 292,000 |
+
+**Categories of size 3 still miss the target.** Over 20 queries, the last hit of such a search was about the 860th nearest row at the median, and beyond the 14,000th in four. A plain search ends at the 10th.
+In a profile, scanning took 23% and the candidates 45%, of which the quotas were a third. A cutoff for each group in the scan kernel would remove most candidates. It was not built, and by that profile would leave about two thirds of the cost.

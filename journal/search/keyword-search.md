@@ -53,13 +53,19 @@ copy of the postings. Rows that no index covers are analyzed by the search.
 
 ## On a cluster
 
-The manual has the figures. A hybrid search costs 2.1 to 2.6 dense ones at 100,000 rows, and about 3 (2.4 to 3.2) at 1 million. 10 million rows were not measured.
+The manual has the figures. A hybrid search costs 2.1 to 2.6 dense ones at 100,000 rows, and about 3 (2.4 to 3.2) at 1 million.
 
 The worst case was a strong BM25 search, at 6.2 to 6.7 CPU ms for 1 million rows against 2.4 to 2.6 for a bounded one: it counts the deleted postings of its stop words.
 Summing the bitmap's bits without a branch, and checking afterwards that no later delete has set one, took it to 4.7 to 4.9, and the bounded one to 2.2 to 2.4. The figures
 for 100,000 rows precede that change. One serial client also finds few terms in the cache of 1 s, so most of its bounded searches need both reads.
 
 For 45 s, writes and the model's checks of every read ran while 14 query nodes, workers and coordinators were killed and restarted with empty caches, and the 3 shards split. All 35 rounds agreed.
+
+## Ten million rows
+
+A BM25 search took 11 CPU ms, and a hybrid search 4.2 times a dense one. 58% of a query node's time was cache misses in the postings of frequent terms: each window moved every cursor, and read the first row of each block to find its bound.
+A block's entry now has its last row, so a frequent term is bounded without a posting. A lookup finds its block in those entries, and starts at the interpolated position. That costs 4 bytes per 64 postings.
+Queries of 2 to 8 terms became 2.4 to 3.8 times as fast in one process, and the search on a cluster took 6.6 ms ([figures](../measurements/shop-features.md)). A rare term still moves its cursor, because its block spans many windows that lack it.
 
 ## Generation 3
 
