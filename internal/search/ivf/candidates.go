@@ -179,7 +179,7 @@ func (s *Searcher) resolveRows(batch []candidate) []candidate {
 		default:
 			entry.row = entry.position
 		}
-		if int(entry.row) < source.RowCount && !source.isLargeRow(entry.row) && !(UsesSpilledRows && s.isRepeated(&entry)) {
+		if int(entry.row) < source.RowCount && !source.isLargeRow(entry.row) {
 			batch[count] = entry
 			count++
 		}

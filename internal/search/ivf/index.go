@@ -18,8 +18,6 @@ type Index struct {
 	origins Origins
 	// compactRows has a simd nibble row for each row of a merged index, or is nil.
 	compactRows []byte
-	// spilled has two codes of each row, or is nil.
-	spilled *rabitq.Layout
 	// groups and filledLists map a position to its list. filledLists has the lists that hold a row.
 	groups      []positionGroup
 	filledLists []uint32

@@ -41,9 +41,6 @@ type Searcher struct {
 	// ranker serves Codebook.Rank.
 	ranker ranker
 
-	// seenRows is a hash table of the candidates of the search with searchNumber.
-	seenRows     []uint64
-	searchNumber uint32
 	hitSample
 	regionScratch
 	sliceQueue
@@ -158,7 +155,6 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 // lists that are already probed.
 func (s *Searcher) runRounds() (isComplete bool) {
 	s.resetListings()
-	s.searchNumber = s.searchNumber%(1<<24-1) + 1
 	s.rejectedCount = 0
 	s.earlierCodeCount = s.statistics.ScannedCodes
 	query, pruneCount := &s.query, s.hitCount
