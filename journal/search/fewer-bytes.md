@@ -45,7 +45,28 @@ Thousands of codes in the lists that hold 97.5% of the 10 nearest rows, for 400 
 | --- | --- |
 | A first pass over 64 of the 128 bits | Its error is about the spread of the cosines. An eighth of the rows would pass, and each would cost a cache line. |
 | Read only the dimensions in which the query is far from the centroid | Half of them hold 93% of its energy. But a cache line must then hold 4 dimensions of 128 rows, and a list has 105 rows per shard. The lines stay the same. It may suit longer lists. |
-| Spilled rows | A spilled row needs a code for its second centroid, and so its vector in each rebuild. That is about 27 µs per search, against a gain of 65. |
+
+## Spilled rows
+
+The commit "Try a second code of each row in another list" gives each row of a merged index a code in one of its 8 best lists, preferring a residual that is not parallel to the first. The search drops repeated candidates.
+The calibration knows no spilled rows, so `BenchmarkSpill` compares fixed numbers of lists. It has `headline`'s unfiltered searches in version 1 with AVX2, interleaved in one process; each cell is CPU µs and the recall of 200 queries.
+
+| Thousands of codes | One code per row | Spilled, in half as many lists |
+| --- | --- | --- |
+| 39 | 305, 0.941 | 305, 0.947 |
+| 58 | 376, 0.958 | 402, 0.967 |
+| 82 | 489, 0.967 | 511, 0.979 |
+| 114 | 579, 0.973 | 650, 0.984 |
+| 162 | 821, 0.980 | 857, 0.988 |
+| 76, by the stopping rule | 549, 0.976 | |
+
+**At equal recall, spilling saves 18% to 38% against a fixed count.** So the earlier calculation of 65 µs was too low: it is about 130 of a search's 1,200, if the stopping rule gained as much from a new calibration. It was still removed:
+
+- It takes 7 µs per row. That is 12 CPU seconds at each start of a `headline` node, in the middle of an upgrade, and 39 µs per search for the written rows even if rebuilds kept the second lists.
+- It adds 28 bytes per row beside the merged index, which the filters still need.
+- Its hits differ, so it could not be optional like [compact rows](compact-rows.md). A node without the memory would need another calibration.
+
+It belongs in a future index version, in which workers store the second list and calibrate with it.
 
 ## What limits the search
 

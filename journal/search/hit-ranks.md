@@ -33,6 +33,9 @@ The threshold is at the 32nd hit instead of the shard's share of the results. Th
 
 Equal work differed by up to 25% in time. The last two rows trade recall for time, and were rejected. In `test/recall`, which was written afterwards, a million 64-d rows in 2 shards went from 729,000 codes and 0.991 to 483,000 and 0.994. The table is for a difficulty from 3 on.
 
+With both changes and the final limit, one run of the whole mix took 2,971 µs instead of 4,656, at an unchanged recall of 0.9808. Its unfiltered unlike queries took 22,289 instead of 48,456, with 3.2 million codes.
+Without compact rows, and with a limit that admits about the same queries, a quieter run had 3,176 and 29,203.
+
 **Cost.** Such a search computes about 100 more exact distances per shard. If its vectors are on a disk, those are reads. The hardest queries of `headline` take the sample too, and save no list: its unfiltered
 searches rerank 473 rows instead of 405. With a difficulty from 3 on it was about 540, and with a limit on the centroid's distance instead 495.
 
