@@ -63,3 +63,19 @@ The proxy took about 1,000 µs in both runs, against 690; that was not examined.
 
 [The scan](filter-evaluation.md#substrings) of 300,000 rows fell from 25 to 38 ms to about 6.5. The first 80 approximate searches still take 10 to 18 ms each.
 It is not their probing, which a profile no longer shows, nor hedges, as we had inferred: 28 recall audits used 0.79 s in one such run. They audit searches that the nodes have answered exactly, and the nodes do not report that.
+
+## Exact listings need no test
+
+A listed candidate of one exact condition was still tested on its bucket and its value, which are two cache misses. `BenchmarkReplay`'s collection at effort 5, as multiples of the unfiltered search of the same run, one run each on a busy host:
+
+| Filter | 0.01% | 0.03% | 0.1% | 0.3% | 1% | 3% | 10% | 20% | 50% | 80% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.38 | 1.49 | 1.45 | 1.47 | 1.89 | 1.55 | 1.23 | 1.15 | 1.28 | 1.30 |
+| After | 1.34 | 1.31 | 1.19 | 1.25 | 1.77 | 1.46 | 1.22 | 1.17 | 1.27 | 1.30 |
+
+The hits are the same. A run that switched the change for each search showed less: 811 to 762 µs at 0.3%, 1,071 to 1,063 at 1%, and 808 to **916** at 0.1%, which we did not explain.
+
+**The goal of 1.3 is still missed at 1% and 3%.** At 1%, the 340 µs above an unfiltered search are spread: 85 to plan and find the range in three sources, 80 to test the rows, and the rest to select, locate and scan 3,700 lists.
+Pricing a rank at 0.5 or 0.25 instead of 1 raised the cost there from 781 to 872 and 949 µs. Scaling the whole listed cost by 0.6 lowered it from 1,063 to 979 in another run. These disagree, so the costs stay.
+
+The order by (centroid group, rank) was not built. These two filters are 6% of `headline`, so it could save about 3% of the search time, and it would lengthen every rebuild and restart.

@@ -49,6 +49,11 @@
 **The early copies alone show no gain here.** They move the copying into the restart stage, and the verification out of it. They were not measured apart once the pauses existed, which delay a load's copies but could not delay a search's checksums.
 The pauses remove no work: the restart's cost per search falls mostly because the stage is longer.
 
+## A regression
+
+The early copies first made a restarted node with 56 small shards take over a minute to serve. A node copies one extent at a time, and a replica that was out of its turn slept for up to 100 ms while it held that slot.
+First loads queued behind such pauses for each of their ranges. A copy now yields before it takes the slot, and within it only between the chunks of a large extent. With that and the rule for unserved shards, the same restart takes 6 s.
+
 ## Left out
 
 - Reusing the pages of retired copies for new ones would save up to 2.5 s per node in a conversion. The pool would hold memory that no limit counts.
