@@ -40,3 +40,13 @@ The proxy cannot decide from the collection record, in which a snapshot keeps an
 
 Limiting a follower's evidence by the leader's was not built: without a leader that can widen, such a plan would never have enough evidence to stop. The rebuilds of merged indexes took 3.5% of a core per node, so they got no pacing
 beyond [the pauses on a saturated host](restart-cost.md).
+
+`retrain --baseline 15s` at full size, one run on a quiet 32-core AMD EPYC, before those pauses existed. No search failed, and the recall was at least 0.968. **The worst window was 36.5 ms**, in a burst of the reassignment, and the scenario's limit is 20.
+
+| CPU µs per search | Baseline | Reassignment | After it |
+| --- | --- | --- | --- |
+| Query nodes | 806 | 1,212 | 1,029 |
+| Proxies | 288 | 399 | 311 |
+| All servers | 1,157 | 1,805 | 1,443 |
+
+The run with 1,454 ms was on another day and release, so the whole difference is not that of these changes.
