@@ -16,6 +16,7 @@ list_release_binaries = $(foreach commit,$(1),$(RELEASES_DIRECTORY)/$(shell git 
 SLOW_PACKAGES := cluster/node|role/proxy|search/ivf|storage/wal
 # Each of these tests for minutes on one core under the race detector, so they start first.
 SLOW_RACE_PACKAGES := $(addprefix ./internal/,search/ivf control/maintenance query/shard storage/wal)
+RACE_PACKAGES ?= $(SLOW_RACE_PACKAGES) ./internal/... ./cmd/...
 VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
@@ -49,7 +50,7 @@ test-broken-builds: ## Show that verify detects servers with deliberate defects 
 	go test -tags brokenbuilds -count=1 -v -timeout 90m ./test/brokenbuilds
 
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
-	go test -race -short -timeout 30m $(SLOW_RACE_PACKAGES) ./internal/... ./cmd/...
+	go test -race -short -timeout 30m $(RACE_PACKAGES)
 
 test-clients: test-clients-current test-clients-pymilvus2 ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20, Java 17, Maven and curl).
 
