@@ -59,3 +59,4 @@ First loads queued behind such pauses for each of their ranges. A copy now yield
 - Reusing the pages of retired copies for new ones would save up to 2.5 s per node in a conversion. The pool would hold memory that no limit counts.
 - A rebuild of the merged index spends 45% in getting pages, and 10% in sorting each list by key hash. A distribution sort was not built.
 - Workers do not pause. They had about a core in the conversion, in the profile's proportions.
+- In one run of `pangolin`, the query nodes took 1,670 µs per search before the restart, 2,190 in it, and 2,040 after the upgrade. The rise precedes the first file of generation 2, and its cause is unknown: the host of our profile was too overloaded.
