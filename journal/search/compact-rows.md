@@ -32,6 +32,8 @@ The hits and the probed lists equal those without the copy, except for the failu
 | `headline` in version 1, unfiltered, interleaved in one process | 466 | 442 | 397 to 120 |
 | The same at effort 8 | 654 | 561 | 643 to 136 |
 
+Replayed queries of `headline` had a search with 2,048 candidates in only 1 of 50 hot regions at effort 5, so that scenario rarely builds the copy.
+
 A candidate still takes about 70 ns, of which the kernel has 20. Unflushed rows have no copy, and are half of the remaining reads of an unlike query.
 
 **Wrong guess:** that reranking was most of such a search. Over half was the scan of 73% of the lists.

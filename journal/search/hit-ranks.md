@@ -39,6 +39,17 @@ Without compact rows, and with a limit that admits about the same queries, a qui
 **Cost.** Such a search computes about 100 more exact distances per shard. If its vectors are on a disk, those are reads. The hardest queries of `headline` take the sample too, and save no list: its unfiltered
 searches rerank 473 rows instead of 405. With a difficulty from 3 on it was about 540, and with a limit on the centroid's distance instead 495.
 
+## Shapes that were not used for the design
+
+Thousands of codes and the recall of 200 queries at effort 5, without and with the rule. The host was too busy for times. In one shard of a million rows, the additional reranks cost about what the shorter scan saves (computed).
+
+| Queries | A million rows, L2 | The same with uneven norms, inner product | 2 million in 3 shards, cosine |
+| --- | --- | --- | --- |
+| Other clusters | 610, 0.990 to 518, 0.991 | 683, 0.989 to 559, 0.990 | 1,552, 0.985 to 868, 0.994 |
+| Gaussian | 785, 0.992 to 737, 0.991 | 655, 0.988 to 548, 0.989 | 1,646, 0.983 to 895, 0.992 |
+| Other clusters, with a correlated filter of 60% | 345, 0.992 to 315, 0.996 | 391, 0.992 to 343, 0.992 | 951, 0.984 to 614, 0.994 |
+| Other clusters, one hit | 464, 0.995 to 414, 0.995 | 513, 0.980 to 436, 0.985 | 1,146, 0.990 to 751, 1.000 |
+
 ## What failed
 
 | Idea | Result |
