@@ -19,6 +19,9 @@ A simulation of the real scheduler reproduced that with 32 shards, 4 slots, task
 
 Change 2 matters while merges above the limit need every slot: a second simulation then starts 9 conversions in 40 s instead of 7, of 10 possible.
 
+With all three, the same seeds passed together at a host load of about 330 on 32 cores, and converted in 75, 64 and 36 s. That run has no counterpart without the changes. On 3 or 4 pinned cores of such a host, the seeds
+fail on liveness before the conversion begins, and on 3 cores the previous release does too.
+
 **Wrong guess.** The third cause was the only suspect, since it was the newest code. Alone it gains nothing.
 
 **Not chosen.** Planning the conversion of small runs before the merges. A conversion can wait for the operator's limit or for memory, and its runs must stay mergeable meanwhile.
