@@ -40,11 +40,11 @@ The p99 is worse in three periods. On 5 cores both proxies had a queue, and the 
 | Variant | Result, switched | Why it is reverted |
 | --- | --- | --- |
 | *Planned once* (28e98a6a): the proxy sends the transformed query and its code table. | The nodes' planning fell from 22 to 4 µs. Their decoding and sockets rose by about 4, and the proxy by about 3. | 0.5% of a search at 15 shards, for 1 KB more per call, or 6 KB at 768 dimensions. With one shard it can only lose. |
-| *Smaller messages* (fb88a7ba): lists of 16 bits, so a probe has 6 bytes instead of 8. | Decoding and sockets took 87 µs on the nodes either way. | No gain. A kilobyte costs about 1 µs. |
+| *Smaller messages* (fb88a7ba): lists of 16 bits, so a probe has 6 bytes instead of 8. | Decoding and sockets took 87 µs on the nodes either way. | No gain. A kilobyte costs about 0.5 µs. |
 | *Longer batches* (83343c6f): up to 12 ms instead of 4 while the nodes are slow. | Nodes 1,609 to 1,564, and 1,433 to 1,434 on 7 cores. The proxy 420 to 411, and 403 to 375. The mean latency rose from 100 to 151 ms on 7 cores. | A backlog forms large batches by itself: the nodes' cost fell from 1,480 to 1,140 as the cluster went from 8 to 5 cores. |
 | *Repeated polls* (51809b36): while over 3 nodes have not answered, their sockets are polled every 0.7 ms and wake no thread. | The proxy 433 to 405, and the nodes 1,526 to 1,488. The mean latency rose from 11.8 to 12.8 ms, and p99 from 36 to 55. | It buys 3% with latency in every search. |
 
-The guess was that planning and message size were the fixed cost of a call. They are 3% of it. Wakeups were the largest part outside the index, and the index has over three quarters of a call.
+The guess was that planning and message size were the fixed cost of a call. They are under 3% of it. Wakeups were the largest part outside the index, which has two thirds to three quarters of a call.
 
 ## Left
 
