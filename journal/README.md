@@ -146,6 +146,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The upgrade of 101 million rows](measurements/hundred-million-rows.md)
 - [The upgrade of 250 million rows](measurements/250-million-rows.md)
 - [The cost of the load generator](measurements/generator-cost.md)
+- [The budget of a search in 0.6.0, and the comparison with Qdrant](measurements/search-budget.md)
 - [The cost of an idle cluster](measurements/idle-cost.md)
 - [The upgrade on 60 query machines](measurements/sixty-machines.md)
 - [The shop's features at 100,000 and 10 million rows](measurements/shop-features.md)
