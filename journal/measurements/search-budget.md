@@ -1,5 +1,42 @@
 # The budget of a search in 0.6.0, and the comparison with Qdrant
 
+## The budget
+
+A quarter of `headline`'s baseline at 780ba0c4: 10 million rows on generation 1, 12 query nodes, one proxy, 2,250 searches/s and 6,250 written rows/s. The figures are CPU µs per search in three profiles of 10 s, at a mean effort of 5.1.
+The AMD Zen 5 host had a load average of 275, which cools the caches and enlarges the batches. On a quiet host, the full scenario took 860 to 960 µs on the nodes and 290 to 330 on the proxies, shortly before that commit.
+
+The column of a3fa6a5 and the limits are from an earlier study on an Intel Xeon host, whose division into lines was not identical. So compare the shares, and not the totals. A limit is a count of bytes or cache lines
+times its cost, or a guess where marked.
+
+| Query nodes | a3fa6a5 | 780ba0c4 | Limit |
+| --- | --- | --- | --- |
+| Rerank, delete bits, exact distances | 186 | 242, 279, 229 | 36 |
+| Scan kernel | 187 | 185, 222, 191 | 130 |
+| Filters: spans, listing, levels | 177 | 109, 123, 114 | 30 |
+| Planning, stopping rule | 84 | 97, 100, 94 | 20, guessed |
+| Go scheduler, wakeups | 120 | 85, 96, 100 | 25, guessed |
+| Decoding, sockets | 108 | 73, 79, 72 | 40, guessed |
+| Compiling, binding, output | 41 | 66, 76, 70 | 5, guessed |
+| Queueing slices and candidates | 73 | 54, 67, 61 | 18 |
+| Applying the log | 75 | 53, 54, 49 | 25, guessed |
+| Checksums and verification | 38 | 5, 6, 10 | 0 |
+| Garbage collection | 16 | 1, 1, 2 | |
+| Loads, merges, other | 7 | 42, 37, 92 | |
+| **Total** | **1,110** | **1,013, 1,141, 1,084** | **About 330** |
+
+| Proxy | 780ba0c4 | [Limit](../search/request-cost.md#the-budget) |
+| --- | --- | --- |
+| Writes, with their gRPC calls | 130, 136, 130 | |
+| Dispatch, decoding and merging | 83, 88, 85 | 10 |
+| Ranking the lists | 62, 69, 59 | 15 |
+| HTTP/2, the request and the response | 51, 56, 49 | 10 |
+| Scheduler and garbage collection | 46, 54, 48 | 5 |
+| Sockets of the searches | 39, 42, 37 | 25 |
+| Read indexes, audits, other | 11, 13, 11 | |
+| **Total** | **422, 457, 418** | |
+
+The goal of 800 µs in all is **missed**. The rerank is farthest above its limit, by about 210 µs, and the proxy's writes follow. Every line of the searches is above its limit; the scan kernel is nearest, at 1.5 times.
+
 ## No twofold regression
 
 `capacity` took 345 to 454 CPU µs per search, and the first release had 171 to 178 beside Qdrant. But those are different workloads: the first release took 234 to 380 in `capacity`, at a recall of 0.96.
