@@ -164,7 +164,8 @@ func (q *readQueue) removeRead(ticket *queueTicket, load nodeLoad, isProxyBusy b
 	case ticketRunning:
 		wasSteep := q.rates.isSteep
 		q.limit.update(load, isProxyBusy, q.runningCount, q.waiting.Len())
-		q.rates.countCompletion(q.waiting.Len() == 0, q.waiting.undeferredCount+q.suspended.Len(), load.waitTime, now)
+		waitingCount := q.waiting.undeferredCount + q.suspended.Len()
+		q.rates.countCompletion(q.waiting.Len() == 0, waitingCount, q.runningCount, load.waitTime, now)
 		q.runningCount--
 		if q.rates.isSteep && !wasSteep {
 			q.shortenLocked(now)

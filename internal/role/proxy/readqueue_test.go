@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -220,6 +221,31 @@ func TestProxyThatStartsDuringABacklogDetectsNoSurgeAndFailsNoRetriedRead(t *tes
 	s.runFor(simulatedTimeout, 0)
 	assert.False(t, period.hasSurge)
 	assert.Zero(t, period.failureCount)
+}
+
+// The calls wait in the network or for a descheduled node, so the first answers report a short wait. The new proxy has
+// no usual rate, and its default limit answers under half of its reads.
+func TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
+		for seed := range uint64(3) {
+			s := newSimulation(t, 8, 6, 12_000)
+			s.random, s.roundTripTime = rand.New(rand.NewPCG(seed, 2)), 30*time.Millisecond
+			s.runFor(2*time.Second, 0.75)
+			s.roundTripTime = roundTripTime
+			s.descheduleNodes(60 * time.Millisecond)
+			getSpeed := s.getSpeed
+			s.getSpeed = func(nodeIndex int) float64 {
+				if nodeIndex == 0 {
+					return 0.7 * getSpeed(nodeIndex)
+				}
+				return getSpeed(nodeIndex)
+			}
+			slowdown := s.runFor(3*time.Second, 0.75)
+			s.proxies[0] = &simulatedProxy{}
+			restart := s.runFor(3*time.Second, 0.75)
+			assert.Zero(t, slowdown.refusalCount+restart.refusalCount, "roundTripTime %v, seed %d", roundTripTime, seed)
+		}
+	}
 }
 
 func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {

@@ -20,6 +20,10 @@ const (
 	// Either begins only while reads wait for less than maxNodeWait on the nodes. Otherwise this proxy or another has a
 	// long queue already, and a short one here would keep no latency low.
 	maxNodeWait = 100 * time.Millisecond
+	// Calls also wait in the network and for a descheduled node, which no node reports. So neither begins while reads run for
+	// maxRunningTime, or for maxNodeWait in a new queue: one that answers over newQueueRatio times its usual rate.
+	maxRunningTime = 300 * time.Millisecond
+	newQueueRatio  = 4
 	// Each verdict needs windowCount consecutive windows. One stall, of any process and of any length, affects at most two.
 	windowCount = 3
 	// A window lasts for minWindowDuration and minWindowCompletions, and until it has counted half of the queue's length.
@@ -35,6 +39,8 @@ type rateWindow struct {
 	arrivalCount, completionCount int
 	// nodeWaitSum adds the nodeLoad.waitTime of the finished reads.
 	nodeWaitSum time.Duration
+	// runningCountSum adds the number of running reads at each completion.
+	runningCountSum int
 	// wasEmpty is set if no read waited when one finished.
 	wasEmpty bool
 }
@@ -58,11 +64,12 @@ type rateMeter struct {
 
 func (m *rateMeter) countArrival() { m.current.arrivalCount++ }
 
-func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime, now time.Duration) {
+func (m *rateMeter) countCompletion(isEmpty bool, waitingCount, runningCount int, nodeWaitTime, now time.Duration) {
 	w := &m.current
 	w.duration, w.wasEmpty = now-m.startTime, w.wasEmpty || isEmpty
 	w.completionCount++
 	w.nodeWaitSum += nodeWaitTime
+	w.runningCountSum += runningCount
 	if w.duration < minWindowDuration || w.completionCount < minWindowCompletions ||
 		w.arrivalCount+w.completionCount < waitingCount/2 {
 		return
@@ -91,14 +98,24 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount int, nodeWaitTime
 func (m *rateMeter) exceedsRatio(ratio, minCapacity float64) bool {
 	var arrivalCount, completionCount float64
 	for _, w := range m.recent {
-		if float64(w.arrivalCount) <= ratio*w.getCapacity(minCapacity) ||
-			w.nodeWaitSum >= maxNodeWait*time.Duration(w.completionCount) {
+		if float64(w.arrivalCount) <= ratio*w.getCapacity(minCapacity) || m.hasSlowReads(w) {
 			return false
 		}
 		arrivalCount += float64(w.arrivalCount)
 		completionCount += w.getCapacity(minCapacity)
 	}
 	return arrivalCount-deviationCount*math.Sqrt(arrivalCount) > ratio*completionCount
+}
+
+// hasSlowReads takes the mean running time from Little's law, because the fastest reads finish first.
+func (m *rateMeter) hasSlowReads(w rateWindow) bool {
+	completionRate, maxTime := float64(w.completionCount)/w.duration.Seconds(), maxRunningTime
+	if completionRate > newQueueRatio*m.usualRate {
+		maxTime = maxNodeWait
+	}
+	meanRunningCount := float64(w.runningCountSum) / float64(w.completionCount)
+	return w.nodeWaitSum >= maxNodeWait*time.Duration(w.completionCount) ||
+		meanRunningCount >= completionRate*maxTime.Seconds()
 }
 
 func (m *rateMeter) getCompletionRate() float64 {
