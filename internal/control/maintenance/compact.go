@@ -138,6 +138,9 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		}
 		usage := compactionUsage
 		if candidate.task.Trigger == compaction.TriggerConversion {
+			if m.headroom.hasLoadingNode(candidate.shard) {
+				continue
+			}
 			usage = conversionUsage
 		}
 		unusedDuration := min(now.Sub(usage.WaitTime), now.Sub(m.compactionStartTime))

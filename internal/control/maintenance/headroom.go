@@ -30,9 +30,10 @@ type headroom struct {
 	// *jobs.Attempt of a training.
 	reservations map[any]map[string]compaction.Demand
 
-	// The remaining fields last for one step. replicaNodeIDs is nil until a conversion needs it.
+	// The remaining fields last for one step. The maps of node IDs are nil until a conversion needs them.
 	nodes          map[string]state.Node
 	replicaNodeIDs map[replicaKey][]string
+	loadingNodeIDs map[string]bool
 	// blockers has, by node ID, why a node without a running task cannot start a conversion.
 	blockers map[string]string
 }
@@ -46,17 +47,20 @@ func (h *headroom) startStep(nodes map[string]state.Node) {
 	if h.reservations == nil {
 		h.reservations, h.blockers = map[any]map[string]compaction.Demand{}, map[string]string{}
 	}
-	h.nodes, h.replicaNodeIDs = nodes, nil
+	h.nodes, h.replicaNodeIDs, h.loadingNodeIDs = nodes, nil, nil
 	clear(h.blockers)
 }
 
 func (h *headroom) listReplicaNodeIDs(shard *shardState) []string {
 	if h.replicaNodeIDs == nil {
-		h.replicaNodeIDs = map[replicaKey][]string{}
+		h.replicaNodeIDs, h.loadingNodeIDs = map[replicaKey][]string{}, map[string]bool{}
 		for nodeID, member := range h.nodes {
 			for _, replica := range member.Report.GetReplicas() {
 				key := replicaKey{replica.GetCollectionId(), replica.GetShardId()}
 				h.replicaNodeIDs[key] = append(h.replicaNodeIDs[key], nodeID)
+				if replica.GetPinnedRevision() > 0 && replica.GetServingRevision() == 0 && replica.GetError() == "" {
+					h.loadingNodeIDs[nodeID] = true
+				}
 			}
 		}
 	}
@@ -78,6 +82,18 @@ func (h *headroom) admitsDemand(nodeID string, demand compaction.Demand, blocker
 		blockers[nodeID] = fmt.Sprintf("conversion waits for node %s, which has %v", nodeID, err)
 	}
 	return err == nil
+}
+
+// hasLoadingNode reports whether a node of shard is loading any replica for the first time, and adds it to blockers.
+// The outputs of conversions would share that node's downloads, and delay the replacement of a lost replica.
+func (h *headroom) hasLoadingNode(shard *shardState) (isLoading bool) {
+	for _, nodeID := range h.listReplicaNodeIDs(shard) {
+		if h.loadingNodeIDs[nodeID] {
+			h.blockers[nodeID] = fmt.Sprintf("conversion waits for node %s, which is loading a replica", nodeID)
+			isLoading = true
+		}
+	}
+	return isLoading
 }
 
 // selectWorker returns nil if the conversion must wait. Otherwise it reserves the demands until releaseTask.

@@ -76,6 +76,41 @@ func checkConversionWaits(t *testing.T, capability, resource string, shortage *s
 	})
 }
 
+func TestConversionWaitsWhileANodeOfTheShardLoadsAReplica(t *testing.T) {
+	for name, ended := range map[string]*seguepb.ReplicaReport{
+		"loaded": {CollectionId: 99, PinnedRevision: 1, ServingRevision: 1},
+		"failed": {CollectionId: 99, PinnedRevision: 1, Error: "no memory"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+				collectionID, otherID := c.createCollection("c", 2, noMetric), c.createCollection("other", 1, noMetric)
+				c.insertAndFlush(collectionID, 0, 100)
+				c.insertAndFlush(otherID, 0, 100)
+				setReplica := func(replica *seguepb.ReplicaReport) []string {
+					report := &seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{replica}}
+					return c.setResources(node.CapabilityQuery, collectionID, report)
+				}
+				countConversions := func(id uint64) int {
+					return c.countTasks(func(task *seguepb.Task) bool {
+						return task.GetConversion() && task.GetCollection().GetId() == id
+					})
+				}
+				nodeIDs := setReplica(&seguepb.ReplicaReport{CollectionId: 99, PinnedRevision: 1})
+				c.armGate()
+				time.Sleep(time.Minute)
+				require.Zero(t, countConversions(collectionID))
+				require.Positive(t, countConversions(otherID))
+				require.Contains(t, c.manager.GetStorageStatus().GetBlockers(),
+					"conversion waits for node "+nodeIDs[0]+", which is loading a replica")
+
+				setReplica(ended)
+				c.waitUntil(2*time.Minute, "conversion", c.isConverted)
+				c.requireExpectedRows(collectionID)
+			})
+		})
+	}
+}
+
 func TestRunningConversionsCountAgainstHeadroom(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 4, noMetric)
