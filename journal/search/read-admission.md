@@ -186,6 +186,24 @@ The two changes were not timed apart.
 
 The run that **missed** had 1.9 stolen cores, and the other two have little margin. The runs were not alternated. The existing tests are unchanged. With 12 seeds, they fail 4 times without the timer and 5 times with it, in the same two tests.
 
+## A restarted proxy
+
+In [the upgrade of 250 million rows](../measurements/250-million-rows.md), just restarted proxies had 99% of the restart's refusals. With calls of 150 ms, the default limit of 64 answers 430 reads/s, under half of a proxy's share, and a new queue has no usual rate. The guard for slow
+nodes did not apply: a call also waits in the network and for a descheduled node, and the first reads to finish are the fastest. The guard now also takes the running time from Little's law.
+
+The simulation restarts one of 8 proxies at round trips of 30 to 400 ms, with and without descheduled nodes and one slow node: 28 settings with 5 seeds. The last column is `TestSlightOverloadAfterASurgeFailsNoRetriedRead`, which needs a real surge detected on descheduled nodes.
+
+| No surge begins while reads run for | Settings with refusals | Failing seeds |
+| --- | --- | --- |
+| No limit | 13 | 1 of 40 |
+| 100 ms, in place of the nodes' wait | 0, in a similar set | 17 of 20 |
+| 100 ms outside the nodes' queues | 0, in a similar set | 9 of 20 |
+| 200 ms | 0 | 5 of 40 |
+| 300 ms | 1 | 1 of 40 |
+| **300 ms, or 100 ms in a queue that answers over 4 times its usual rate** | 0 | 1 of 40 |
+
+This has not run on separate machines.
+
 ## Limits
 
 - A proxy that cannot even refuse as fast as reads arrive delays all of them in its sockets. With 2 processors on a saturated host, 4 times the capacity delayed strong reads by 3.3 s before the deferral, and by 6.2 s with it (one run each).
@@ -218,7 +236,7 @@ new reads arrive at clearly over twice the rate of the answers and twice the usu
 A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
 An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.
 
-A surge is not detected if reads already wait for over 100 ms on the nodes, as slow scans do.
+A surge is not detected if reads already wait for over 100 ms on the nodes, as slow scans do, or run for over 300 ms (100 ms in a new queue).
 
 ### A query node's queues
 
