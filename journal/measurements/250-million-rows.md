@@ -98,3 +98,7 @@ A shard's conversion now waits while one of its nodes loads a replica for the fi
 
 The growth exponent of both roles' sum is 0.48 from 10 to 250 million rows, and that of the query nodes 0.54. But it is 0.28 up to 101 million, where the shards grew, and 1.0 from there, where only their number did. A search costs about the same in every shard,
 although each shard scans fewer codes. Shards split at a fixed size, so **the cost of a larger collection grows linearly,** and the goal of 0.5 needs a lower cost per shard or larger shards. The manual's model is now that constant.
+
+## Second run
+
+Question: with those two fixes, does the restart fail no search, and is the lost replica replaced before the conversion ends? Both were tested only in simulation. And how close is the forecast of a rehearsal of 2 minutes?
