@@ -53,7 +53,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The stopping rule counts distinct lists](search/distinct-lists.md)
 - [Attempts to halve an unfiltered search](search/fewer-bytes.md)
 - [Compact rows in the merged order](search/compact-rows.md)
-- [A long search ends by the ranks of its hits](search/hit-ranks.md)
+- [Ending a long search by the ranks of its hits lost recall](search/hit-ranks.md)
 - [A search is bound by memory latency, not bandwidth](search/search-memory.md)
 - [The messages of a search in the proxy](search/search-messages.md)
 - [One stopping rule](search/stopping-rule.md)

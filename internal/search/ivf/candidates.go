@@ -40,7 +40,7 @@ type candidateBatch struct {
 
 // hasLimits reports whether enough rows have been found for getCutoff to take effect.
 func (s *Searcher) hasLimits(p *plan) bool {
-	return (s.foundCount >= s.hits.capacity || s.hasMaxDistance) && p.evidenceLimit < infinity
+	return (s.foundCount >= s.hitCount || s.hasMaxDistance) && p.evidenceLimit < infinity
 }
 
 // getStepRowCount returns how many matching candidates give a threshold that prunes most others.

@@ -106,12 +106,12 @@ func (e *evidence) linkEvidence() {
 	e.listSlots = slots
 }
 
-// getRank returns the number of lists before the middle of the list of terms.
-func (p *plan) getRank(terms *simd.ListTerms) float32 {
-	if terms.Rank > 0 {
-		return float32(terms.Rank) - 0.5
+// getRank returns the number of lists before the middle of the list of row.
+func (p *plan) getRank(row *evidenceRow) float32 {
+	if row.Rank > 0 {
+		return float32(row.Rank) - 0.5
 	}
-	return p.estimateListRank(terms.List)
+	return p.estimateListRank(row.List)
 }
 
 // measureDistinctShare returns the number of lists of the minEvidenceRows best rows, over that of the rows. Two lists
@@ -134,7 +134,7 @@ func (s *Searcher) measureProgress(p *plan) progress {
 	lastScore := last.distance - p.roundingError + rankOffsets[last.list]
 	for index, key := range rows {
 		row := p.getBestRow(index)
-		rankSum += p.getRank(&row.ListTerms)
+		rankSum += p.getRank(row)
 		gapSum += lastScore - (row.Base + rankOffsets[row.List])
 		spreadSum += p.slope * (p.evidenceLimit - max(getKeyScore(key), lowestBound))
 		scaleSum, distanceSum = scaleSum+row.scale, distanceSum+(row.Base+p.roundingError)

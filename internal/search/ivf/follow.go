@@ -84,7 +84,7 @@ func (p *plan) computeFollowerGrowth(leader *plan, leaderGrowth float32) float32
 	var rankSum, rowCount float32
 	for index, key := range p.bestKeys {
 		if getKeyScore(key) <= leader.evidenceLimit {
-			rankSum, rowCount = rankSum+p.getRank(&p.getBestRow(index).ListTerms), rowCount+1
+			rankSum, rowCount = rankSum+p.getRank(p.getBestRow(index)), rowCount+1
 		}
 	}
 	probeRatio := leaderGrowth * float32(leader.probedCount) / leader.calibratedCount

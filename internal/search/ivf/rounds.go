@@ -56,8 +56,6 @@ func (s *Searcher) getGrowth(p *plan) float32 {
 		return 1
 	case !p.hasAllEvidence():
 		return maxGrowth
-	case s.samplesHits:
-		return s.limitGrowth(p, s.measureProgress(p).computeGrowth(s.query.Effort))
 	default:
 		return s.measureProgress(p).computeGrowth(s.query.Effort)
 	}

@@ -41,7 +41,6 @@ type Searcher struct {
 	// ranker serves Codebook.Rank.
 	ranker ranker
 
-	hitSample
 	regionScratch
 	sliceQueue
 	probeBatch
@@ -164,10 +163,7 @@ func (s *Searcher) runRounds() (isComplete bool) {
 			s.hitCount = pruneCount
 		}
 	}
-	if s.samplesHits {
-		pruneCount = max(pruneCount, sampledHitCount)
-	}
-	s.resetCollector(query, max(s.hitCount, pruneCount), pruneCount, s.getResultLimit(query, pruneCount))
+	s.resetCollector(query, s.hitCount, pruneCount, s.getResultLimit(query, pruneCount))
 	s.scanExactSources()
 	for s.probeLists() && !s.isStopped() {
 		// Only the evidence that would end the search is tested for dependence.
