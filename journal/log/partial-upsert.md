@@ -90,7 +90,7 @@ These are thousands of rows/s in three alternating runs on 100,000 rows, by [thi
 With uniform keys, the first calls of each round shared no key, and ran alone. Each made a chain of the other proxy fail in one log. The partly logged calls then formed dozens of small queues, which did the same.
 One queue for new calls alone gained nothing (10.4 with 96 callers), until the partly logged ones joined it too (14.1). One queue at all times would make calls that rarely share keys take turns.
 
-The last change was slower with Zipf keys in three more pairs at a load of 200 (17.3, 17.4, 22.5 against 20.5, 23.0, 28.1). Its trace shows the same single queue, and the cause is not known.
+The last change was slower with Zipf keys in three more pairs at a load of 200 (17.3, 17.4, 22.5 against 20.5, 23.0, 28.1). Its trace shows the same single queue. In a later, irregular order under a rising load, it had 21.0, 20.8, 18.0 and 13.2, against 21.6, 22.5 and 14.5 without it and 15.9, 8.0 and 8.1 before all three. So any loss is within the noise of that host.
 
 ## Open
 

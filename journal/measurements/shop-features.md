@@ -57,4 +57,6 @@ Thousands of rows/s in three runs of 6 s. 128 callers in 4 Python processes send
 | Uniform | 12.3, 11.4, 17.2 | 16.2, 23.6, 29.1 | 29.8, 34.9, 32.1 | 33.5, 37.6, 33.1 |
 | The host's load | 170 to 225 | | 80 to 125 | |
 
+At a load of about 400, three more runs on 100,000 rows reached 13 to 19 with Zipf keys, and 8 to 15 with uniform ones.
+
 The decisions are in the entries on [partial upserts](../log/partial-upsert.md#the-second-attempt), [groups](../search/grouped-and-hybrid-search.md#groups-of-uneven-sizes) and [BM25](../search/keyword-search.md#ten-million-rows).
