@@ -35,6 +35,9 @@ For the hedges, each shard had 2 replicas, and the whole cluster was confined to
 
 The p99 is worse in three periods. On 5 cores both proxies had a queue, and the new one had got a tenth more searches in one period; the cause was not examined.
 
+The full `pangolin` failed no search in two runs, and still saturates the host. Before the third and fourth change, it had a worst window of 1,062 ms, and 1,670 µs on the nodes in its baseline. With them and other changes, on another machine,
+it had 5,058 ms and 1,871 µs. So the full size confirms no gain of those two. `double` was not run again.
+
 ## What did not pay
 
 | Variant | Result, switched | Why it is reverted |

@@ -186,6 +186,18 @@ The two changes were not timed apart.
 
 The run that **missed** had 1.9 stolen cores, and the other two have little margin. The runs were not alternated. The existing tests are unchanged. With 12 seeds, they fail 4 times without the timer and 5 times with it, in the same two tests.
 
+Later code **misses** the targets again, for a cause that is not known. In four full or shortened runs, from 086d086a on, the other collection's p99 was 70 to 176 ms in many seconds, also in a closed loop without a surge, while the
+query nodes were partly idle. Its ratio in the surge was 2.4 to 3.4, and one admitted p99 was 502 ms. 9f69917b has no such stalls.
+
+| Suspect | Finding |
+| --- | --- |
+| The compact rows | They follow 086d086a. |
+| Strong reads | Their p99 stayed at 11 to 14 ms. |
+| The generator's own client, when a proxy renews a connection | One local run had two connections that stalled for 230 ms at about their age limit. But a new connection took at most 30 ms, and renewals were no slower than with grpc-go. Not excluded. |
+| The sleeping monitor thread (aefa548e), and 32 MiB per `MADV_COLLAPSE` (37e771de) | Not excluded. A hedge should cover the stall of one node. |
+
+The local runs had a load average of 150 to 450, which causes such stalls by itself. The next step is a bisection on a quiet host, first with the `segue-dev` of 9f69917b and the servers of 086d086a.
+
 ## A restarted proxy
 
 In [the upgrade of 250 million rows](../measurements/250-million-rows.md), just restarted proxies had 99% of the restart's refusals. With calls of 150 ms, the default limit of 64 answers 430 reads/s, under half of a proxy's share, and a new queue has no usual rate. The guard for slow
