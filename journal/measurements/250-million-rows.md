@@ -102,3 +102,32 @@ although each shard scans fewer codes. Shards split at a fixed size, so **the co
 ## Second run
 
 Question: with those two fixes, does the restart fail no search, and is the lost replica replaced before the conversion ends? Both were tested only in simulation. And how close is the forecast of a rehearsal of 2 minutes?
+
+780ba0c4 with the two fixes, on new machines of the same sizes and by the same procedure. They were quieter: the query machines lost 20 to 27 of their 300 cores, and the client 0.6 to 1.7 of 8. The load took 949 s, and was indexed at its end.
+The trial without writes failed no search, but needed 57,193 retries, against 972 before; its p99 was 1 to 1.9 s for 7 s. We did not find out why.
+
+**The upgrade is valid:** no search, write or check failed, no request was retried, and 21,868 exact checks found no violation. The longest write stall was 1.9 s. **Its worst window of 5.5 s misses the target of 40 ms;** the echo's p99 in it was 93 ms.
+
+| Stage | Seconds | Recall | Median and worst window, ms | Median and highest p99 of the echo's seconds | CPU µs per search: query, proxy | Anonymous GiB of a query node, mean and peak |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 62 | 0.984 | 90, 117 | 52, 118 | 5,562, 958 | 8.0, 8.4 |
+| Restart, until every replica served | 35 | 0.989 | 1,020, 5,533 | 85, 341 | 8,303, 992 | 6.0, 8.4 |
+| Rehearsal | 137 | | 52, 91 | 49, 117 | 5,891, 936 | 6.9, 7.3 |
+| Conversion | 297 | 0.987 | 70, 1,655 | 55, 1,309 | 7,062, 962 | 9.0, 13.5 |
+| Of that, after the machine's loss | 24 | | 55, 66 | 51, 129 | | |
+| Upgraded | 20 | 0.984 | 109, 177 | 47, 67 | 6,110, 980 | 10.5, 13.0 |
+
+`bench` reports a conversion of 738 s, because our script lost 5 minutes before the rehearsal: `finalize --dry-run` also rehearses, and the script cancelled it every 10 s. The conversion's recall samples include that time.
+
+- **The worst window** came while two query nodes each carried a shard alone for about 10 s, with about 4 of their 5 cores' time in reads. One had lost 2.6 cores to other tenants.
+- **No proxy refused a read in the restart.** That does not prove the new rule: the machines were quieter, other changes had landed, and every proxy had run for 14 s when the reads became slow.
+- **The lost replica served after 136 s,** against 227 s, and 115 s before the conversion ended. The estimate of 100 s was too low. The two delayed shards probably caused the conversion's tail, whose last 4% took 60 s; it ended 20 s later than in the first run.
+  The status names the waiting node only while a worker has a free slot.
+
+| Rehearsal of 2 minutes | Forecast | Real |
+| --- | --- | --- |
+| Seconds | 261 | 297, with a machine's loss |
+| Stored MiB | 169,935 | 172,287 |
+| Peak MiB of a data node, median | 781 | 741; each forecast is 0.91 to 1.20 times its node's |
+| Peak disk MiB of a query node, median | 5,755 | 5,822 |
+| Peak MiB of a query node, median | 2,873 | **4,999**; every forecast is 34 to 58% too low |

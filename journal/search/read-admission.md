@@ -214,7 +214,7 @@ The simulation restarts one of 8 proxies at round trips of 30 to 400 ms, with an
 | 300 ms | 1 | 1 of 40 |
 | **300 ms, or 100 ms in a queue that answers over 4 times its usual rate** | 0 | 1 of 40 |
 
-This has not run on separate machines.
+The [next run](../measurements/250-million-rows.md#second-run) refused no read in its restart, but no proxy started while reads were slow.
 
 ## Limits
 
