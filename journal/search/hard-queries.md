@@ -90,3 +90,24 @@ Since [the rule counts distinct lists](distinct-lists.md), a query node raises t
 | A quarter of the best rows are much nearer to each other than to the query | Near duplicates, tight clusters | The search starts again with an effort of 9 to 12, and the widest margin. |
 
 A result depends only on the query, k, the filter, the index and the effort.
+
+## Queries far from every centroid
+
+An independent tester (a model) built 1.15 million 160-d products, each the sum of one of 700 types and 12 of 300 attributes, with queries that name three attributes and have another encoder's offset.
+As 5% of the traffic they had a recall of 0.68, while `status` showed 0.98, and the first 300 after a shift had 0.81. With 500,000 rows in two shards they had 0.99, so no earlier check had seen it.
+
+**Cause.** The lists follow the types, so the results are in any list. Such a query has the highest difficulty, 32, which multiplies its calibrated count. It therefore stopped *within* that count, and the ramp for unlike
+queries, which reads the ratio to the count, never began. The factor of wide searches ends at 131,072 rows, which its first round exceeds. Audits measure a class's mean, and cannot see a minority.
+
+`TestRecallOfQueriesForAttributesThatTheListsDoNotFollow`, 60 queries per cell, at effort 5 and at the default:
+
+| Required confidence | Only attributes | And a weak type | MB read at the default |
+| --- | --- | --- | --- |
+| Before | 0.742, 0.857 | 0.805, 0.853 | 12, 8 |
+| Times the difficulty over 8, up to 3 | 0.935, 0.962 | 0.887, 0.902 | 20, 13 |
+| **Times 8 (difficulty / 32)^2** | 0.990, 0.995 | 0.993, 0.998 | 28, 25 |
+
+The factor exceeds 1 from a difficulty of 11.3. Among 400 synthetic queries like those of `headline`, the highest was 9.4. Unlike queries as in `shop` had 3 to 23, and already scan most lists.
+**The constant is fitted to this shape,** whose queries now scan nearly every code. The cost on real text embeddings was not measured.
+
+A class of its own for difficult queries would let audits measure them. It was not built, because a proxy selects the effort before it ranks the lists.

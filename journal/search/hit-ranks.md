@@ -56,3 +56,9 @@ Thousands of codes and the recall of 200 queries at effort 5, without and with t
 | --- | --- |
 | That the lists are ranked badly for such queries | Adding half of a list's squared radius to its score gave 12% fewer rows at a coverage of 97.5%, and 10% more at 99%. |
 | The ranks of the 5 results that a shard needs anyway | By the same formula, they need over twice the lists. |
+
+## Removed
+
+An independent tester (a model) then searched 1.15 million products for [attributes that the lists do not follow](hard-queries.md#queries-far-from-every-centroid). After audits had raised the effort, those queries had a recall of
+0.957 with this rule and 0.996 without it: their nearest rows are spread over all lists, which 32 samples from the first lists do not show, and the rule ignored most of the effort. It was in 86b5f5f0, and is removed.
+We first blamed it for that shape's recall of 0.75 at effort 5. That was wrong: the code before it had 0.68.

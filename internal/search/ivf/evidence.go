@@ -149,7 +149,7 @@ func (s *Searcher) measureProgress(p *plan) progress {
 	referenceCount := p.difficulty * p.codebook.getDefaultProbeCount(referenceNeighborCount)
 	result.listShare = result.probeRatio * referenceCount / result.listCount
 	result.collectionRowCount = p.totalRowCount / s.query.HashFraction
-	result.groupingFactor = p.codebook.getGroupingFactor()
+	result.groupingFactor, result.difficulty = p.codebook.getGroupingFactor(), p.difficulty
 	if spreadSum != 0 {
 		lengthSum := scaleSum * computeSqrt(p.getSquaredRadiusFactor()*distanceSum/float32(len(rows)))
 		result.gap, result.spread = max(gapSum, 0)/lengthSum, spreadSum/lengthSum

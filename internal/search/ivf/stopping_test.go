@@ -39,6 +39,14 @@ func TestALowEffortHoldsOnlyNearTheCalibratedCount(t *testing.T) {
 	assert.EqualValues(t, 1, makeProgress(100, 1.01*maxHardFactor).computeGrowth(DefaultEffort))
 }
 
+func TestAQueryFarFromEveryCentroidRequiresMoreConfidenceWithinItsCount(t *testing.T) {
+	p := makeProgress(1, 1.01*maxHardFactor)
+	p.difficulty = maxDifficulty / 2
+	assert.EqualValues(t, 1, p.computeGrowth(BaseEffort))
+	p.difficulty = maxDifficulty
+	assert.Greater(t, p.computeGrowth(DefaultEffort), float32(1))
+}
+
 func TestRowsThatShareFewListsDoNotStopASearch(t *testing.T) {
 	p := makeProgress(1, 3)
 	assert.EqualValues(t, 1, p.computeGrowth(BaseEffort))
