@@ -142,6 +142,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The duration of CI](measurements/ci-duration.md)
 - [The cost of the write and catalog fixes](measurements/cost-of-fixes.md)
 - [Figures of the first release](measurements/first-release-figures.md)
+- [The first release beside other systems](measurements/first-release-peers.md)
 - [What the small benchmarks did not predict](measurements/full-size-runs.md)
 - [The upgrade of 101 million rows](measurements/hundred-million-rows.md)
 - [The upgrade of 250 million rows](measurements/250-million-rows.md)

@@ -57,3 +57,16 @@ so it needs about 45 s to reach that cluster's rate, and the forecast extrapolat
 2 tasks ran at a time instead of 9. `finalize` now rehearses for the default 2 minutes. A small cluster still ends earlier, when all its rows are sampled.
 
 `bench --rehearse` compares a forecast with the conversion that follows it.
+
+## Forecasts of 2 minutes
+
+One run each, under load. A cell is forecast / real, and memory is in MiB.
+
+| Data set | Seconds | Stored MiB | Workers' memory | Query nodes' memory |
+| --- | --- | --- | --- | --- |
+| `headline` | 160 / 141 | 7,368 / 7,630 | 0 to 24% off | 1 to 10% too high |
+| `cold` | 134 / 111 | 7,637 / 7,632 | **28 to 40% too low** | 6 to 16% too low |
+| `cold` with 800,000 rows, on a busy host | 85 / 70 | 3,062 / 3,055 | Within 12% | 22 to **26% too low** |
+| [250 million rows](../measurements/250-million-rows.md) | 261 / 297 | 169,935 / 172,287 | 0.91 to 1.20 times | **34 to 58% too low** |
+
+The duration and the bytes are within 25% in all four. **The memory is not,** and it errs on the unsafe side. No replica loads a rehearsal's outputs, so a query node's forecast is an estimate and no measurement.

@@ -94,3 +94,24 @@ Two pairs of `headline --until finalized` without and with that code took 1,534 
 That is 15% less CPU time in the quiet pairs, and no proven gain in the window. In the restart, a search took about 1,790 µs, which is 1 to 7% above a3fa6a5, and in the conversion about 1,500.
 In one run each, `cold` met all its targets with 6.4 ms and 130 s, `failure` had 44.5 ms and a write stall of 1.7 s, and `capacity` took 454 µs, and 345 in its later stage.
 `overload` missed two targets in all three runs: the admitted p99 was 54, 79 and 103 ms, and the other collection's p99 rose 4.3, 8.1 and 8.5 times.
+
+## Release 0.6.0
+
+On the AMD host, with `--warmup 5s` and a baseline of 15 to 30 s. *Short* is `--until finalized` with a tail of 30 or 45 s. No run had a violation, and only the first two failed a search.
+From e9f57ffc on, `bench` had [its own gRPC client](generator-cost.md), and searches had [the stop by the ranks of the hits](../search/hit-ranks.md) until 17eb0a25. Both were removed.
+
+| Scenario | Commit | Worst window, ms | Other results |
+| --- | --- | --- | --- |
+| `double`, short | 0.5.0 | Infinite | 504,641 failed searches. Saturated from its first second, at 11,700 answers/s and 2,056 µs |
+| `wide` | 0.5.0 | Infinite | See [cold reads](../search/cold-reads.md#the-scenario-at-almost-its-full-size). |
+| `shop` at 1,500/s, short | 0.5.0 | 50 | 16,582 µs in the baseline, and 14,144 in the conversion |
+| The same | e9f57ffc | 22 | 12,500 and 10,605 µs. The restart took 20 s instead of 12. |
+| `shop` at 2,000/s, short | e9f57ffc | 24 | 11,083 and 9,496 µs. All three runs had a p99 of seconds in their first 10 s. |
+| `headline`, short | 0.5.0, e9f57ffc | 21.1, 17.7 | 1,275 and 1,277 µs in the baseline, 1,784 and 1,574 in the restart |
+| `headline --rehearse 2m` | e0ccd7d4 | 27 | In the rehearsal's comparison |
+| `cold --rehearse 2m` | e0ccd7d4 | 7.2 | A baseline of 4.4 ms, 111 s of conversion, and a write stall of 4.2 s |
+| `retrain` | e0ccd7d4 | 36.5 | 1,157 µs before and 1,805 in the reassignment |
+| `pangolin` | e0ccd7d4 | 1,062 | 2,138 µs, and a restart of 39 s |
+| `pangolin`, short | e9f57ffc | 5,058 | 2,321 µs, and a restart of 44 s |
+| `zone`, short | e9f57ffc | 160 | 20.4 ms from 10 s after the loss, and a write stall of 3.6 s |
+| `capacity` | e9f57ffc | | 279 µs at 72,791 searches/s, and 331 with writes |

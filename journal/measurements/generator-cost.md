@@ -19,3 +19,8 @@ This is no gain of the servers. Compare releases with one `segue-dev`, and `--bi
 The guess was a half. In a later profile, 69 of 224 µs were the runtime's wakeups, 22 the write to the socket, and 20 Protobuf. Sending several requests at once would save most of the first two, but would change the arrivals.
 
 The closed-loop run also had 174,309 violations. Its two generators had started in the same millisecond, and so wrote different rows to one collection. The name now has nanoseconds.
+
+## Removed
+
+With this client, `overload` had stalls of 70 to 176 ms in many seconds, while the echo took 3 ms ([the runs](../search/read-admission.md)). One pair of shortened runs against the same servers showed them with it, in 6 of 28 seconds, and in
+none with grpc-go. Their cause is not known, so a defect of the servers that only this client reveals is not excluded. `bench` uses grpc-go again, as the Go SDK does; the client is in cd901a8c.

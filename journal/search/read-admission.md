@@ -196,7 +196,9 @@ query nodes were partly idle. Its ratio in the surge was 2.4 to 3.4, and one adm
 | The generator's own client, when a proxy renews a connection | One local run had two connections that stalled for 230 ms at about their age limit. But a new connection took at most 30 ms, and renewals were no slower than with grpc-go. Not excluded. |
 | The sleeping monitor thread (aefa548e), and 32 MiB per `MADV_COLLAPSE` (37e771de) | Not excluded. A hedge should cover the stall of one node. |
 
-The local runs had a load average of 150 to 450, which causes such stalls by itself. The next step is a bisection on a quiet host, first with the `segue-dev` of 9f69917b and the servers of 086d086a.
+The local runs had a load average of 150 to 450, which causes such stalls by itself. On a quieter host, the stalls came only with [the generator's own client](../measurements/generator-cost.md#removed), which is removed. Two runs with grpc-go had none.
+Both still missed, with an admitted p99 of 296 and 2,156 ms and ratios of 5.1 and 4.1. That host has AVX-512, and the closed loop kept only 5.5 of the 8 cores busy, so it measured half of the real capacity.
+The surge was then 1.5 times the capacity, and such a burst waits instead of being refused.
 
 ## A restarted proxy
 
