@@ -1,13 +1,15 @@
 package writepath
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 )
 
-// keyQueueTimeout is the wait after which a write runs alone, since the head's client may not answer its PING.
+// keyQueueTimeout is the duration after which a queue gets another head, since the head's client may not answer its
+// PING. The waiting writes stay queued: alone, each would take a turn of its own in the log's owner.
 const keyQueueTimeout = 2 * time.Second
 
 const (
@@ -32,7 +34,7 @@ const (
 	isLoggedSuccessor
 )
 
-// queuedWrite is a head, or a write that waits behind one. While it is taken, that head owns operation.
+// queuedWrite is a head, or a write that waits behind one. While a head has taken it, that head owns operation.
 type queuedWrite struct {
 	ctx       context.Context
 	operation *writeOperation
@@ -50,11 +52,18 @@ type queuedWrite struct {
 	isTaken, isLeaving bool
 }
 
-// keyQueue has the writes that wait behind one head.
+// keyQueue has the writes that wait behind one head. Earlier heads that have timed out can still take them.
 type keyQueue struct {
 	waiting []*queuedWrite
-	// isEnded is set once the queue has no head.
-	isEnded bool
+	// head is nil only while every waiting write is taken. headTimer replaces it.
+	head      *queuedWrite
+	headTimer *time.Timer
+	// runningHeadCount also counts the heads that have been replaced.
+	runningHeadCount int
+}
+
+func (k *keyQueue) listUntakenWrites() []*queuedWrite {
+	return slices.DeleteFunc(slices.Clone(k.waiting), func(write *queuedWrite) bool { return write.isTaken })
 }
 
 // keyOverlap describes the recent writes that have rows in every log of one collection.
@@ -73,7 +82,7 @@ func (o *keyOverlap) chooseQueue(shared *keyQueue, isNew bool) *keyQueue {
 	} else if isNew {
 		o.score = max(o.score-1, 0)
 	}
-	if o.score > maxOverlapScore/2 && !o.queue.isEnded {
+	if o.score > maxOverlapScore/2 && o.queue.head != nil {
 		return o.queue
 	}
 	return shared
@@ -104,7 +113,6 @@ func (q *keyQueues) waitForRole(write *queuedWrite) queueRole {
 	case role := <-write.role:
 		return role
 	case <-write.ctx.Done():
-	case <-time.After(q.timeout):
 	}
 	q.mutex.Lock()
 	write.isLeaving = true
@@ -129,8 +137,11 @@ func (q *keyQueues) addWrite(write *queuedWrite) (isFirst bool) {
 		write.queue = overlap.chooseQueue(write.queue, write.partCount == len(write.operation.parts))
 		defer func() { overlap.queue = write.queue }()
 	}
-	if isFirst = write.queue == nil; isFirst {
+	if write.queue == nil {
 		write.queue = &keyQueue{}
+	}
+	if isFirst = write.queue.head == nil; isFirst {
+		q.setHeadLocked(write)
 	} else {
 		write.queue.waiting = append(write.queue.waiting, write)
 	}
@@ -175,26 +186,72 @@ func (q *keyQueues) endWaitLocked(write *queuedWrite, role queueRole) {
 	write.role <- role
 }
 
-// removeHead makes the oldest of the waiting writes with the most logs the head, since a chain has only its head's logs.
+// setHeadLocked multiplies the timeout by the running heads, or they would accumulate while each turn outlasts it.
+func (q *keyQueues) setHeadLocked(head *queuedWrite) {
+	queue := head.queue
+	queue.head = head
+	queue.runningHeadCount++
+	queue.headTimer = time.AfterFunc(time.Duration(queue.runningHeadCount)*q.timeout, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.replaceHeadLocked(head, true)
+	})
+}
+
 func (q *keyQueues) removeHead(head *queuedWrite) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.releaseKeysLocked(head); len(head.queue.waiting) > 0 {
-		comparePartCounts := func(left, right *queuedWrite) int { return left.partCount - right.partCount }
-		q.endWaitLocked(slices.MaxFunc(head.queue.waiting, comparePartCounts), isHead)
-	} else {
-		head.queue.isEnded = true
+	q.releaseKeysLocked(head)
+	head.queue.runningHeadCount--
+	q.replaceHeadLocked(head, false)
+}
+
+// replaceHeadLocked does nothing if head has been replaced.
+func (q *keyQueues) replaceHeadLocked(head *queuedWrite, hasTimedOut bool) {
+	if queue := head.queue; queue.head == head {
+		queue.head = nil
+		queue.headTimer.Stop()
+		q.promoteWriteLocked(queue, hasTimedOut)
 	}
 }
 
-// takeWrites returns the writes that wait behind head, oldest first. The head must pass each to returnWrites.
+// promoteWriteLocked gives a queue without a head the oldest of its writes with the most logs, since a chain has only
+// its head's logs. A head's deadline also ends its chain, so the time that is left counts first, up to the timeout.
+// After a timeout it prefers the newest, since the oldest can be further calls of the client that does not answer.
+func (q *keyQueues) promoteWriteLocked(queue *keyQueue, prefersNewest bool) {
+	if queue.head != nil {
+		return
+	}
+	candidates, now := queue.listUntakenWrites(), time.Now()
+	if len(candidates) == 0 {
+		return
+	}
+	if prefersNewest {
+		slices.Reverse(candidates)
+	}
+	getRemainingTime := func(write *queuedWrite) time.Duration {
+		if deadline, hasDeadline := write.ctx.Deadline(); hasDeadline {
+			return min(deadline.Sub(now), q.timeout)
+		}
+		return q.timeout
+	}
+	head := slices.MaxFunc(candidates, func(left, right *queuedWrite) int {
+		return cmp.Or(cmp.Compare(getRemainingTime(left), getRemainingTime(right)), left.partCount-right.partCount)
+	})
+	q.setHeadLocked(head)
+	q.endWaitLocked(head, isHead)
+}
+
+// takeWrites returns the writes of the queue of head that no other head has taken, oldest first. The head must pass
+// the result to returnWrites.
 func (q *keyQueues) takeWrites(head *queuedWrite) []*queuedWrite {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, write := range head.queue.waiting {
+	taken := head.queue.listUntakenWrites()
+	for _, write := range taken {
 		write.isTaken = true
 	}
-	return slices.Clone(head.queue.waiting)
+	return taken
 }
 
 // returnWrites ends the wait of those with loggedParts. The others keep their positions.
@@ -207,5 +264,8 @@ func (q *keyQueues) returnWrites(taken []*queuedWrite) {
 		} else if write.isLeaving {
 			q.endWaitLocked(write, runsAlone)
 		}
+	}
+	if len(taken) > 0 {
+		q.promoteWriteLocked(taken[0].queue, false)
 	}
 }

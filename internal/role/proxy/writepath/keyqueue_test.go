@@ -1,8 +1,10 @@
 package writepath
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,13 +13,17 @@ import (
 // newQueuedWrite returns a write of one key that had a part in each of two logs, of which partCount are not logged.
 func newQueuedWrite(key string, partCount int) *queuedWrite {
 	return &queuedWrite{
-		operation: &writeOperation{parts: make([]*logPart, 2)}, role: make(chan queueRole, 1),
-		keys: []queueKey{{primaryKey: key}}, partCount: partCount, hasEveryLog: true,
+		ctx:         context.Background(),
+		operation:   &writeOperation{parts: make([]*logPart, 2)},
+		role:        make(chan queueRole, 1),
+		keys:        []queueKey{{primaryKey: key}},
+		partCount:   partCount,
+		hasEveryLog: true,
 	}
 }
 
 func TestWriteWithoutASharedKeyQueuesOnlyWhileMostWritesShareKeys(t *testing.T) {
-	queues := keyQueues{byKey: map[queueKey]keyEntry{}}
+	queues := keyQueues{timeout: time.Hour, byKey: map[queueKey]keyEntry{}}
 	for index := range 2 * maxOverlapScore {
 		assert.Equal(t, index == 0, queues.addWrite(newQueuedWrite("hot", 2)))
 	}
@@ -30,7 +36,7 @@ func TestWriteWithoutASharedKeyQueuesOnlyWhileMostWritesShareKeys(t *testing.T) 
 }
 
 func TestWriteDoesNotJoinAQueueThatHasEnded(t *testing.T) {
-	queues := keyQueues{byKey: map[queueKey]keyEntry{}}
+	queues := keyQueues{timeout: time.Hour, byKey: map[queueKey]keyEntry{}}
 	var writes []*queuedWrite
 	for range maxOverlapScore {
 		writes = append(writes, newQueuedWrite("hot", 2))
@@ -44,7 +50,7 @@ func TestWriteDoesNotJoinAQueueThatHasEnded(t *testing.T) {
 }
 
 func TestOldestWriteWithTheMostLogsBecomesTheHead(t *testing.T) {
-	queues := keyQueues{byKey: map[queueKey]keyEntry{}}
+	queues := keyQueues{timeout: time.Hour, byKey: map[queueKey]keyEntry{}}
 	var writes []*queuedWrite
 	for _, partCount := range []int{2, 1, 2, 2} {
 		writes = append(writes, newQueuedWrite("hot", partCount))
