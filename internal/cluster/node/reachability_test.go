@@ -106,6 +106,8 @@ func TestALateResponseOfTheLeaderIsNoContact(t *testing.T) {
 	oldStartTime := time.Now().Add(-2 * leaderSilenceTimeout)
 	env.recordLeaderContact(oldStartTime)
 	require.True(t, env.IsLeaderSilent())
+	require.True(t, env.HasLeaderContactSince(oldStartTime.Add(-time.Second)))
+	require.False(t, env.HasLeaderContactSince(oldStartTime.Add(time.Second)))
 	env.recordLeaderContact(time.Now().Add(time.Minute))
 	env.recordLeaderContact(oldStartTime)
 	require.False(t, env.IsLeaderSilent())

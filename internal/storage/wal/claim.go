@@ -16,8 +16,13 @@ import (
 // claimObject is no valid chunk, so every release ignores it as a corrupt copy.
 const claimObject = "claimed for a fence"
 
-// claimEnd is restoreEnd, for a sequence at which no owner will acknowledge a chunk either.
-func (b bucketLog) claimEnd(ctx context.Context, knownEnd uint64) (uint64, error) {
+// claimEnd is restoreEnd, for a sequence at which no owner will acknowledge a chunk either. It calls
+// handleLostSequence after each round in which an owner has taken the end first.
+func (b bucketLog) claimEnd(
+	ctx context.Context,
+	knownEnd uint64,
+	handleLostSequence func(sequence uint64) error,
+) (uint64, error) {
 	for {
 		end, err := b.findEnd(ctx, knownEnd)
 		if err == nil {
@@ -25,6 +30,9 @@ func (b bucketLog) claimEnd(ctx context.Context, knownEnd uint64) (uint64, error
 		}
 		if err != nil || knownEnd == end {
 			return end, err
+		}
+		if err := handleLostSequence(knownEnd - 1); err != nil {
+			return 0, err
 		}
 	}
 }

@@ -25,7 +25,7 @@ func TestOwnerAcknowledgesNoChunkAtAClaimedSequence(t *testing.T) {
 	for _, value := range []string{"x", strings.Repeat("x", maxCopiedChunkBytes)} {
 		runCluster(t, func(c *testCluster) {
 			owner := c.startOwner("a", Limits{})
-			end, err := bucketLog{c.store, c.catalog, testLog}.claimEnd(c.ctx, 0)
+			end, err := bucketLog{c.store, c.catalog, testLog}.claimEnd(c.ctx, 0, nil)
 			require.NoError(c, err)
 			firstTerm := owner.findTerm(testLog)
 			owner.fresh.Store(true)
