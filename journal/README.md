@@ -80,6 +80,8 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Segment version 2: Parquet that is searched in place](log/segment-format.md)
 - [A log owner that alone has lost the bucket](log/stalled-log-owner.md)
 - [Copies of small chunks instead of a second PUT in sequence](log/chunk-copies.md)
+- [A successor asks a writing predecessor to stop](log/stop-requests.md)
+- [A key queue times out its head](log/key-queue-heads.md)
 - [Stores that differ from S3](log/store-differences.md)
 - [What proves a success of the store](log/store-verification.md)
 - [Batching the writes of a busy log](log/write-batching.md)
@@ -137,6 +139,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 ## Measurements and checks
 
 - [The baseline commit](measurements/baseline.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [Bugs found by `segue-dev verify`](measurements/bugs-found-by-verify.md)
 - [Checking resends, filters and aliases](measurements/checker-scripts.md)
 - [The duration of CI](measurements/ci-duration.md)
