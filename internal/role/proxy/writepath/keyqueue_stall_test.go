@@ -35,10 +35,12 @@ func (m *hotKeyModel) runWrite(timeout, pingDuration time.Duration) bool {
 	write := newQueuedWrite("hot", 2)
 	write.ctx = ctx
 	role := m.queues.waitForRole(write)
-	if role == isLoggedSuccessor {
+	switch role {
+	case isLoggedSuccessor:
 		return true
-	} else if role == isHead {
+	case isHead:
 		defer m.queues.removeHead(write)
+	case runsAlone:
 	}
 	if !syncutil.Sleep(ctx, pingDuration) {
 		return false
