@@ -139,18 +139,6 @@ func TestDroppedRoleDoesNotReturnWithItsName(t *testing.T) {
 	assert.ErrorIs(t, CreateUser(f.ctx, "shop", "second"), ErrInvalid)
 }
 
-func TestCorruptRecordAdmitsOnlyTokens(t *testing.T) {
-	f := newFixture(t)
-	require.NoError(t, f.checkCall(f.far, login, Login, "items"))
-	require.NoError(t, f.bucket.Delete(f.ctx, catalog.AccessKey))
-	_, err := f.bucket.Put(f.ctx, catalog.AccessKey, []byte("damaged"), objstore.PutOptions{})
-	require.NoError(t, err)
-	require.NoError(t, f.far.reloadRules(f.ctx))
-	assert.ErrorIs(t, f.checkCall(f.far, login, Login, "items"), security.ErrUnauthenticated)
-	require.NoError(t, CreateUser(f.ctx, "shop", password))
-	assert.NoError(t, f.checkCall(f.far, login, Login, "items"))
-}
-
 func TestGrantCoversOnlyItsDatabase(t *testing.T) {
 	f := newFixture(t)
 	setGrant := func(privilege, database, collection string, isGranted bool) error {

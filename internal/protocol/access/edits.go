@@ -57,7 +57,7 @@ func changeRecord(ctx context.Context, mutate func(*seguepb.AccessRecord) error)
 	if c == nil {
 		return errNoTokens
 	}
-	err := c.guard.store.UpdateAccess(ctx, func(record *seguepb.AccessRecord) error {
+	stored, err := c.guard.store.UpdateAccess(ctx, c.guard.getRecord(), func(record *seguepb.AccessRecord) error {
 		if record.Users == nil {
 			record.Users = map[string]*seguepb.User{}
 		}
@@ -77,7 +77,8 @@ func changeRecord(ctx context.Context, mutate func(*seguepb.AccessRecord) error)
 	} else if err != nil {
 		return fmt.Errorf("%w, and the change may be stored; repeat the call: %w", ErrUnavailable, err)
 	}
-	return c.guard.reloadRules(ctx)
+	c.guard.adoptRecord(stored)
+	return nil
 }
 
 func hashPassword(password string) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -36,13 +37,16 @@ type Guard struct {
 }
 
 // NewGuard returns nil unless policy has tokens. The caller must run PollRules.
-func NewGuard(policy *security.Policy, store Store) *Guard {
+func NewGuard(policy *security.Policy, store *catalog.Catalog) *Guard {
 	if !policy.IsAuthenticationEnabled() {
 		return nil
 	}
 	return &Guard{
-		registry: registry{store: store, loadSlot: semaphore.NewWeighted(1)},
-		policy:   policy, passwordSlots: semaphore.NewWeighted(maxPasswordCheckCount),
+		registry: registry{
+			Logger: slog.Default(), store: store,
+			loadSlot: semaphore.NewWeighted(1), repairWake: make(chan struct{}, 1),
+		},
+		policy: policy, passwordSlots: semaphore.NewWeighted(maxPasswordCheckCount),
 	}
 }
 
@@ -66,12 +70,7 @@ func digestPassword(user *seguepb.User, password string) [sha256.Size]byte {
 	return sha256.Sum256(append(slices.Clip(user.GetPasswordHash()), password...))
 }
 
-func (g *Guard) findUser(name string) *seguepb.User {
-	if current := g.rules.Load(); current != nil {
-		return current.record.GetUsers()[name]
-	}
-	return nil
-}
+func (g *Guard) findUser(name string) *seguepb.User { return g.getRecord().GetUsers()[name] }
 
 // peekCaller recognizes a token, or a password that was verified before. It does not block.
 func (g *Guard) peekCaller(authorization string, privilege Privilege) (c caller, isKnown bool) {

@@ -5,9 +5,19 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/protocol/access"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
+
+// newGuard returns nil without tokens.
+func newGuard(env *node.Env) *access.Guard {
+	guard := access.NewGuard(env.Security, env.Catalog)
+	if guard != nil {
+		guard.Logger = env.Logger
+	}
+	return guard
+}
 
 // Every collection of a call comes from one of these methods, which check its privilege after any alias is resolved.
 

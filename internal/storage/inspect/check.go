@@ -82,6 +82,9 @@ func CheckBucket(ctx context.Context, store objstore.Store) (*Result, error) {
 	if err := c.checkIDCounter(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.checkAccess(ctx); err != nil {
+		return nil, err
+	}
 	for log := range c.trimPoints {
 		if err := c.checkLog(ctx, log); err != nil {
 			return nil, fmt.Errorf("check log %d: %w", log, err)
@@ -155,12 +158,12 @@ func (c *checker) checkCluster(ctx context.Context, directory *seguepb.Directory
 	return nil
 }
 
-// checkShadows warns of each corrupt shadow, span counter, deletion intent, history, list of log owners and record
-// of users. No row depends on one.
+// checkShadows warns of each corrupt shadow, span counter, deletion intent, history and list of log owners.
+// No row depends on one.
 func (c *checker) checkShadows(ctx context.Context) error {
 	kindsByKey := map[string]string{
 		catalog.NameHistoryKey: "name history", catalog.CallHistoryKey: "call history",
-		catalog.LogOwnersKey: "list of log owners", catalog.AccessKey: "record of users and roles",
+		catalog.LogOwnersKey: "list of log owners",
 	}
 	for prefix, kind := range map[string]string{
 		catalog.ShadowsPrefix: "shadow", catalog.SpanEndsPrefix: "stored end", catalog.DeletionIntentsPrefix: "deletion intent",
@@ -203,6 +206,15 @@ func (c *checker) verifyRecord(ctx context.Context, key string) error {
 		_, err = catalog.DecodeRecord(header.Kind, data)
 	}
 	return err
+}
+
+// checkAccess compares the record of users and roles with its shadow.
+func (c *checker) checkAccess(ctx context.Context) error {
+	damage, err := c.catalog.CheckAccess(ctx)
+	if damage != nil {
+		c.addDamages([]catalog.Damage{*damage})
+	}
+	return c.recordError(catalog.AccessKey, err)
 }
 
 // checkIDCounter accepts an absent or old counter, since every block of IDs starts at or above the clock.
