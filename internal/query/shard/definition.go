@@ -45,6 +45,9 @@ func (r *Replica) GetSchemaEpoch() uint64 {
 	return 0
 }
 
+// GetRemovalRevision returns the RowRemoval.revision that the view's deletes reflect.
+func (v *View) GetRemovalRevision() uint64 { return v.definition.GetRowRemoval().GetRevision() }
+
 // applyDefinition requires Replica.mutex.
 func (s *state) applyDefinition(definition *seguepb.CollectionRecord) (err error) {
 	if !isNewerDefinition(definition, s.definition) {

@@ -49,10 +49,16 @@ func (r *replica) fetchRequestedSchema(ctx context.Context) {
 
 func (r *replica) applySchema() error {
 	r.mutex.Lock()
-	collection := r.target.collection
+	definition, confirmedEpoch := r.buildDefinitionLocked(), r.removals.confirmed.GetSchema().GetEpoch()
 	r.mutex.Unlock()
-	r.index.ExtendSchema(collection.GetSchema())
-	return r.shard.ApplyDefinition(collection)
+	r.index.ExtendSchema(definition.GetSchema())
+	if err := r.shard.ApplyDefinition(definition); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removals.appliedEpoch.Store(max(r.removals.appliedEpoch.Load(), confirmedEpoch))
+	return nil
 }
 
 // fetchSchema applies the schema in the bucket.
