@@ -150,10 +150,21 @@ func (s *Server) checkSchemaTimestamp(
 		request.GetCollectionName())
 }
 
+// findDynamicColumn returns the index of the dynamic field's column in fieldsData, or -1.
+func findDynamicColumn(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData) int {
+	return slices.IndexFunc(fieldsData, func(data *schemapb.FieldData) bool {
+		return findWrittenField(collectionSchema, data).GetDynamic()
+	})
+}
+
 // findAddedFieldAsKey returns the oldest added field whose name is a dynamic key of fieldsData, or nil.
 func findAddedFieldAsKey(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData) *seguepb.Field {
-	fields, index := listAddedFields(collectionSchema), slices.IndexFunc(fieldsData, (*schemapb.FieldData).GetIsDynamic)
-	if len(fields) == 0 || index < 0 {
+	fields := listAddedFields(collectionSchema)
+	if len(fields) == 0 {
+		return nil
+	}
+	index := findDynamicColumn(collectionSchema, fieldsData)
+	if index < 0 {
 		return nil
 	}
 	var oldest *seguepb.Field

@@ -25,10 +25,17 @@ func (s *Server) writeUnlessRowsDiffer(ctx context.Context, request *WriteReques
 	}
 	request.ResendID = deriveResendID(findIdempotencyKey(ctx, collection), collection, request.getSentMutation())
 	lastRows := indexLastRows(mutation.Rows.Keys())
+	latest := collection
+	request.addReloadObserver(func(current *Collection) { latest = current })
 	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
+		// The write would also replace the value of a field that has been added since its start.
+		wholeRows, err := schema.AppendPadding(getSchema(latest), slices.Clone(mutation.Rows), mutation.Rows.Len())
+		if err != nil {
+			return err
+		}
 		for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {
 			page := keys.Select(rows)
-			if _, err := s.countEqualRows(ctx, collection, &page, mutation.Rows, lastRows); err != nil {
+			if _, err := s.countEqualRows(ctx, latest, &page, wholeRows, lastRows); err != nil {
 				return err
 			}
 		}

@@ -96,18 +96,6 @@ func (s *Server) alterIfUnchanged(ctx context.Context, name string, plan planFun
 	}
 }
 
-// makeReloader returns a WriteRequest.ReloadCollection that also replaces *collection.
-func (s *Server) makeReloader(collection **Collection) func(context.Context) *Collection {
-	return func(ctx context.Context) *Collection {
-		current, err := s.backend.FindCollection(ctx, GetRequestedName(*collection))
-		if err != nil || getCollectionID(current) != getCollectionID(*collection) {
-			return nil
-		}
-		*collection = current
-		return current
-	}
-}
-
 // findByOwnName is FindCollection for the calls that do not accept an alias.
 func (s *Server) findByOwnName(ctx context.Context, name string) (*Collection, error) {
 	collection, err := s.backend.FindCollection(ctx, name)

@@ -20,22 +20,19 @@ type directoryView struct {
 
 // directoryIndex is one immutable revision of the directory.
 type directoryIndex struct {
-	// names has only the header, the collections and the aliases.
+	// names has only the header, the collections, the aliases, the databases and the schema epochs.
 	names *seguepb.Directory
 	// isWritable has every listed collection, and is false for a dropped one.
 	isWritable map[uint64]bool
-	// schemaEpochs is that of the directory.
-	schemaEpochs map[uint64]uint64
 }
 
 func newDirectoryIndex(directory *seguepb.Directory) *directoryIndex {
 	index := &directoryIndex{
 		names: &seguepb.Directory{
 			Header: directory.GetHeader(), Collections: directory.GetCollections(), Aliases: directory.GetAliases(),
-			Databases: directory.GetDatabases(),
+			Databases: directory.GetDatabases(), SchemaEpochs: directory.GetSchemaEpochs(),
 		},
-		isWritable:   make(map[uint64]bool, len(directory.GetCollections())),
-		schemaEpochs: directory.GetSchemaEpochs(),
+		isWritable: make(map[uint64]bool, len(directory.GetCollections())),
 	}
 	for name, collectionID := range directory.GetCollections() {
 		index.isWritable[collectionID] = !catalog.IsReservedName(name)
@@ -101,7 +98,12 @@ func (v *directoryView) refreshForTakeover(ctx context.Context) error {
 // applyNewerNames adopts the names of another owner's view, which may be nil, unless this one is as new.
 func (v *directoryView) applyNewerNames(names *seguepb.Directory) {
 	for current := v.latest.Load(); IsNewerDirectory(names.GetHeader(), current.names.GetHeader()); {
-		v.latest.CompareAndSwap(current, newDirectoryIndex(names))
+		next := newDirectoryIndex(names)
+		if len(names.GetSchemaEpochs()) == 0 {
+			// An owner before 0.7.0 sends none.
+			next.names.SchemaEpochs = current.names.GetSchemaEpochs()
+		}
+		v.latest.CompareAndSwap(current, next)
 		current = v.latest.Load()
 	}
 }
@@ -133,7 +135,8 @@ func (v *directoryView) acceptsRecords(name string, records []*seguepb.LogRecord
 
 // acceptsSchemaEpoch is like acceptsRecords for the schema with which they were built.
 func (v *directoryView) acceptsSchemaEpoch(request *seguepb.AppendIfRequest) bool {
-	return len(request.Append.Records) == 0 || request.SchemaEpoch >= v.latest.Load().schemaEpochs[request.CollectionId]
+	return len(request.Append.Records) == 0 ||
+		request.SchemaEpoch >= v.latest.Load().names.GetSchemaEpochs()[request.CollectionId]
 }
 
 // refreshUnlessAccepted precedes admission. It reads the directory if the view would refuse records, because

@@ -2,10 +2,12 @@ package wal
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 func TestOwnerAndItsSuccessorRefuseAnEarlierSchemaEpochAfterTheBarrier(t *testing.T) {
@@ -31,5 +33,32 @@ func TestOwnerAndItsSuccessorRefuseAnEarlierSchemaEpochAfterTheBarrier(t *testin
 
 		c.startOwner("b", Limits{})
 		require.ErrorIs(c, c.appendIf(makeWrite(1)), ErrSchemaOutdated)
+	})
+}
+
+func TestSuccessorBesideADamagedDirectoryRefusesAnEarlierSchemaEpoch(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		previous := c.startOwner("a", Limits{})
+		c.setAlias(testCollection)
+		c.changeDirectory(func(directory *seguepb.Directory) {
+			directory.SchemaEpochs = map[uint64]uint64{testCollection: 2}
+		})
+		c.runBarrier()
+		time.Sleep(time.Second)
+		c.replaceObject(catalog.DirectoryKey, []byte("corrupt"))
+		successor := c.addOwner("b", Limits{})
+		c.assignLog(successor, previous, successor)
+		successor.waitUntilActive()
+		outdated := c.makeWriteToAlias(testCollection)
+		outdated.SchemaEpoch = 1
+		require.ErrorIs(c, c.appendIf(outdated), ErrSchemaOutdated)
+
+		// These are the names of an owner of 0.6.0.
+		names := successor.directory.latest.Load().names
+		successor.directory.applyNewerNames(&seguepb.Directory{
+			Header:      &seguepb.RecordHeader{Epoch: names.GetHeader().GetEpoch() + 1},
+			Collections: names.GetCollections(), Aliases: names.GetAliases(),
+		})
+		require.ErrorIs(c, c.appendIf(outdated), ErrSchemaOutdated)
 	})
 }

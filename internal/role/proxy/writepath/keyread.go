@@ -57,27 +57,10 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 			}
 			err = o.appendParts(ctx, parts)
 		}
-		if !o.canRenewToken(tokenCount) || !errors.Is(err, wal.ErrConflict) && !o.adoptCurrentSettings(ctx, err) {
+		if !o.prepareNextRead(ctx, err, tokenCount) {
 			return err
 		}
 	}
-}
-
-// adoptCurrentSettings reports whether a partly logged write can repeat a read that has failed with readError. Any other
-// write is repeated as a whole by its caller.
-func (o *writeOperation) adoptCurrentSettings(ctx context.Context, readError error) bool {
-	if !errors.Is(readError, milvusapi.ErrStaleName) || o.request.ReloadCollection == nil || !o.mayBeWritten() {
-		return false
-	}
-	collection := o.request.ReloadCollection(ctx)
-	if collection == nil {
-		return false
-	}
-	o.request.Collection = collection
-	for _, part := range o.parts {
-		part.request.SchemaEpoch = collection.GetCollection().GetSchema().GetEpoch()
-	}
-	return true
 }
 
 func (o *writeOperation) listUnloggedParts() []*logPart {

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -28,30 +29,85 @@ func (l *epochLogs) AppendIf(ctx context.Context, request *wal.Request) (uint64,
 	return l.memoryLogs.AppendIf(ctx, request)
 }
 
-func TestWriteOfAnEarlierSchemaEpochIsLoggedWhollyOrRefused(t *testing.T) {
+// makeEpochReloader returns a ReloadCollection for a change to epoch 1.
+func makeEpochReloader(hasSameMeaning bool) func(context.Context) *milvusapi.Collection {
+	return func(context.Context) *milvusapi.Collection {
+		if !hasSameMeaning {
+			return nil
+		}
+		changed := writetest.MakeCollection(2)
+		changed.Collection.Schema.Epoch = 1
+		return changed
+	}
+}
+
+func TestWriteOfAnEarlierSchemaEpochContinuesOnlyWithTheSameMeaning(t *testing.T) {
 	for name, test := range map[string]struct {
 		epochs              [2]uint64
-		request             milvusapi.WriteRequest
+		hasSameMeaning      bool
 		expectedError       error
 		expectedRecordCount int
 	}{
-		"after both barriers":  {[2]uint64{1, 1}, milvusapi.WriteRequest{}, milvusapi.ErrStaleName, 0},
-		"between the barriers": {[2]uint64{0, 1}, milvusapi.WriteRequest{PartitionName: "de"}, nil, 2},
-		// The logged part can be that of an earlier attempt, and the partition can have been dropped and created since.
-		"a resend into a partition": {
-			[2]uint64{0, 1},
-			milvusapi.WriteRequest{PartitionName: "de", ResendID: chunk.RequestID{1}},
-			milvusapi.ErrOutcomeUnknown, 1,
-		},
+		"after both barriers":             {[2]uint64{1, 1}, true, milvusapi.ErrStaleName, 0},
+		"between the barriers":            {[2]uint64{0, 1}, true, nil, 2},
+		"with another meaning":            {[2]uint64{0, 1}, false, milvusapi.ErrOutcomeUnknown, 1},
+		"with a change after each reload": {[2]uint64{0, 2}, true, milvusapi.ErrOutcomeUnknown, 1},
 	} {
-		bubble.RunTest(t, func(t *testing.T) {
-			logs := &epochLogs{epochs: test.epochs}
-			test.request.Collection, test.request.Mutation = writetest.MakeCollection(2), makeMutation()
-			_, err := newTestWriter(logs, 2).Write(t.Context(), &test.request)
-			require.ErrorIs(t, err, test.expectedError, name)
-			require.Equal(t, test.expectedRecordCount, len(logs.records[0])+len(logs.records[1]), name)
-		})
+		for _, resendID := range []chunk.RequestID{{}, {1}} {
+			bubble.RunTest(t, func(t *testing.T) {
+				logs := &epochLogs{epochs: test.epochs}
+				_, err := newTestWriter(logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+					Collection: writetest.MakeCollection(2), Mutation: makeMutation(), ResendID: resendID,
+					ReloadCollection: makeEpochReloader(test.hasSameMeaning),
+				})
+				require.ErrorIs(t, err, test.expectedError, name)
+				require.Equal(t, test.expectedRecordCount, len(logs.records[0])+len(logs.records[1]), name)
+			})
+		}
 	}
+}
+
+func TestPartThatFollowsAReadIsNotLoggedUnderALaterEpochThanThatRead(t *testing.T) {
+	for _, isDelete := range []bool{false, true} {
+		for _, hasSameMeaning := range []bool{false, true} {
+			logs, readCount := &epochLogs{epochs: [2]uint64{0, 1}}, 0
+			request := &milvusapi.WriteRequest{
+				Collection: writetest.MakeCollection(2), Mutation: makeMutation(),
+				ReloadCollection: makeEpochReloader(hasSameMeaning),
+			}
+			if isDelete {
+				request.Mutation = record.Mutation{Operation: record.Delete}
+				request.ReadRows = func(context.Context) (column.Batch, error) {
+					readCount++
+					return makeMutation().Rows[:1], nil
+				}
+			} else {
+				request.MergeRows = func(_ context.Context, keys *column.Column) (column.Batch, error) {
+					readCount++
+					return writetest.MakeRows(1, column.Cast[int64](keys.Data)...), nil
+				}
+			}
+			_, err := newTestWriter(logs, 2).Write(t.Context(), request)
+			if hasSameMeaning {
+				require.NoError(t, err)
+				require.Equal(t, []int{2, 1}, []int{readCount, len(logs.records[1])})
+			} else {
+				require.ErrorIs(t, err, milvusapi.ErrOutcomeUnknown)
+				require.Empty(t, logs.records[1])
+			}
+		}
+	}
+}
+
+func TestDeleteByFilterWithoutALoggedPartContinuesUnderALaterEpoch(t *testing.T) {
+	logs := &epochLogs{epochs: [2]uint64{1, 1}}
+	result, err := newTestWriter(logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
+		Collection: writetest.MakeCollection(2), Mutation: record.Mutation{Operation: record.Delete},
+		ReloadCollection: makeEpochReloader(true),
+		ReadRows:         func(context.Context) (column.Batch, error) { return makeMutation().Rows[:1], nil },
+	})
+	require.NoError(t, err)
+	require.Equal(t, 60, result.RowCount)
 }
 
 func TestPartlyLoggedPartialUpsertReadsItsOtherRowsWithTheNewSchema(t *testing.T) {
