@@ -1790,10 +1790,12 @@ func (x *CallHistory) GetCalls() []*RecordedCall {
 
 // The users and roles of the public port. The built-in roles are not stored, except for the grants of "public".
 type AccessRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Users         map[string]*User       `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Roles         map[string]*Role       `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RecordHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Users  map[string]*User       `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Roles  map[string]*Role       `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The calls whose responses may not have reached their clients, oldest first. Earlier releases keep and ignore them.
+	RecentCalls   []*AccessCall `protobuf:"bytes,4,rep,name=recent_calls,json=recentCalls,proto3" json:"recent_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1851,85 @@ func (x *AccessRecord) GetRoles() map[string]*Role {
 	return nil
 }
 
+func (x *AccessRecord) GetRecentCalls() []*AccessCall {
+	if x != nil {
+		return x.RecentCalls
+	}
+	return nil
+}
+
+// A call whose effect was present in the AccessRecord to which it was added.
+type AccessCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. A resend has another one.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Equal in every resend, and 0 for a REST call. It covers no password.
+	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The bcrypt hash of the password that the call sets, if any.
+	PasswordHash  []byte `protobuf:"bytes,3,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessCall) Reset() {
+	*x = AccessCall{}
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessCall) ProtoMessage() {}
+
+func (x *AccessCall) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessCall.ProtoReflect.Descriptor instead.
+func (*AccessCall) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AccessCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AccessCall) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *AccessCall) GetPasswordHash() []byte {
+	if x != nil {
+		return x.PasswordHash
+	}
+	return nil
+}
+
+func (x *AccessCall) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
 type User struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the modular format of bcrypt.
@@ -1860,7 +1941,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1953,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1966,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *User) GetPasswordHash() []byte {
@@ -1911,7 +1992,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2004,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2017,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Role) GetGrants() []*Grant {
@@ -1960,7 +2041,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2053,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2066,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grant) GetPrivilege() string {
@@ -2028,7 +2109,7 @@ type RecordedCall struct {
 
 func (x *RecordedCall) Reset() {
 	*x = RecordedCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2121,7 @@ func (x *RecordedCall) String() string {
 func (*RecordedCall) ProtoMessage() {}
 
 func (x *RecordedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2134,7 @@ func (x *RecordedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
 func (*RecordedCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordedCall) GetId() uint64 {
@@ -2110,7 +2191,7 @@ type LogOwners struct {
 
 func (x *LogOwners) Reset() {
 	*x = LogOwners{}
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2203,7 @@ func (x *LogOwners) String() string {
 func (*LogOwners) ProtoMessage() {}
 
 func (x *LogOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2216,7 @@ func (x *LogOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
 func (*LogOwners) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogOwners) GetHeader() *RecordHeader {
@@ -2163,7 +2244,7 @@ type LogOwner struct {
 
 func (x *LogOwner) Reset() {
 	*x = LogOwner{}
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2256,7 @@ func (x *LogOwner) String() string {
 func (*LogOwner) ProtoMessage() {}
 
 func (x *LogOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2269,7 @@ func (x *LogOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
 func (*LogOwner) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogOwner) GetNodeId() string {
@@ -2216,7 +2297,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[29]
+	mi := &file_seguepb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2309,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[29]
+	mi := &file_seguepb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2322,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -2437,11 +2518,12 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"collection\"e\n" +
 	"\vCallHistory\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x12)\n" +
-	"\x05calls\x18\x02 \x03(\v2\x13.segue.RecordedCallR\x05calls\"\xb5\x02\n" +
+	"\x05calls\x18\x02 \x03(\v2\x13.segue.RecordedCallR\x05calls\"\xeb\x02\n" +
 	"\fAccessRecord\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x124\n" +
 	"\x05users\x18\x02 \x03(\v2\x1e.segue.AccessRecord.UsersEntryR\x05users\x124\n" +
-	"\x05roles\x18\x03 \x03(\v2\x1e.segue.AccessRecord.RolesEntryR\x05roles\x1aE\n" +
+	"\x05roles\x18\x03 \x03(\v2\x1e.segue.AccessRecord.RolesEntryR\x05roles\x124\n" +
+	"\frecent_calls\x18\x04 \x03(\v2\x11.segue.AccessCallR\vrecentCalls\x1aE\n" +
 	"\n" +
 	"UsersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12!\n" +
@@ -2449,7 +2531,13 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"RolesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12!\n" +
-	"\x05value\x18\x02 \x01(\v2\v.segue.RoleR\x05value:\x028\x01\"A\n" +
+	"\x05value\x18\x02 \x01(\v2\v.segue.RoleR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\n" +
+	"AccessCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12#\n" +
+	"\rpassword_hash\x18\x03 \x01(\fR\fpasswordHash\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"A\n" +
 	"\x04User\x12#\n" +
 	"\rpassword_hash\x18\x01 \x01(\fR\fpasswordHash\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\",\n" +
@@ -2501,7 +2589,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -2527,27 +2615,28 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*NameRelease)(nil),       // 21: segue.NameRelease
 	(*CallHistory)(nil),       // 22: segue.CallHistory
 	(*AccessRecord)(nil),      // 23: segue.AccessRecord
-	(*User)(nil),              // 24: segue.User
-	(*Role)(nil),              // 25: segue.Role
-	(*Grant)(nil),             // 26: segue.Grant
-	(*RecordedCall)(nil),      // 27: segue.RecordedCall
-	(*LogOwners)(nil),         // 28: segue.LogOwners
-	(*LogOwner)(nil),          // 29: segue.LogOwner
-	(*CounterRecord)(nil),     // 30: segue.CounterRecord
-	nil,                       // 31: segue.Directory.CollectionsEntry
-	nil,                       // 32: segue.Directory.AliasesEntry
-	nil,                       // 33: segue.Directory.SnapshotsEntry
-	nil,                       // 34: segue.Directory.SchemaEpochsEntry
-	nil,                       // 35: segue.Directory.DatabasesEntry
-	nil,                       // 36: segue.Database.PropertiesEntry
-	nil,                       // 37: segue.CollectionRecord.AttributesEntry
-	nil,                       // 38: segue.Manifest.SnapshotsEntry
-	nil,                       // 39: segue.AccessRecord.UsersEntry
-	nil,                       // 40: segue.AccessRecord.RolesEntry
-	nil,                       // 41: segue.LogOwners.OwnersEntry
-	(*Schema)(nil),            // 42: segue.Schema
-	(*HashRange)(nil),         // 43: segue.HashRange
-	(Metric)(0),               // 44: segue.Metric
+	(*AccessCall)(nil),        // 24: segue.AccessCall
+	(*User)(nil),              // 25: segue.User
+	(*Role)(nil),              // 26: segue.Role
+	(*Grant)(nil),             // 27: segue.Grant
+	(*RecordedCall)(nil),      // 28: segue.RecordedCall
+	(*LogOwners)(nil),         // 29: segue.LogOwners
+	(*LogOwner)(nil),          // 30: segue.LogOwner
+	(*CounterRecord)(nil),     // 31: segue.CounterRecord
+	nil,                       // 32: segue.Directory.CollectionsEntry
+	nil,                       // 33: segue.Directory.AliasesEntry
+	nil,                       // 34: segue.Directory.SnapshotsEntry
+	nil,                       // 35: segue.Directory.SchemaEpochsEntry
+	nil,                       // 36: segue.Directory.DatabasesEntry
+	nil,                       // 37: segue.Database.PropertiesEntry
+	nil,                       // 38: segue.CollectionRecord.AttributesEntry
+	nil,                       // 39: segue.Manifest.SnapshotsEntry
+	nil,                       // 40: segue.AccessRecord.UsersEntry
+	nil,                       // 41: segue.AccessRecord.RolesEntry
+	nil,                       // 42: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 43: segue.Schema
+	(*HashRange)(nil),         // 44: segue.HashRange
+	(Metric)(0),               // 45: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -2556,31 +2645,31 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	5,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	4,  // 4: segue.ClusterRecord.conversion_order:type_name -> segue.ConversionOrder
 	1,  // 5: segue.Directory.header:type_name -> segue.RecordHeader
-	31, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	32, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	33, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	34, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
-	35, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
-	36, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
+	32, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	33, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	34, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	35, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
+	36, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
+	37, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
 	1,  // 12: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	42, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
+	43, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
 	10, // 14: segue.CollectionRecord.shards:type_name -> segue.Shard
 	12, // 15: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	37, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	38, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
 	9,  // 17: segue.CollectionRecord.row_removal:type_name -> segue.RowRemoval
-	43, // 18: segue.Shard.range:type_name -> segue.HashRange
-	44, // 19: segue.CodebookReference.metric:type_name -> segue.Metric
+	44, // 18: segue.Shard.range:type_name -> segue.HashRange
+	45, // 19: segue.CodebookReference.metric:type_name -> segue.Metric
 	11, // 20: segue.CodebookReference.file:type_name -> segue.FileReference
 	11, // 21: segue.IndexReference.file:type_name -> segue.FileReference
 	11, // 22: segue.Segment.files:type_name -> segue.FileReference
 	13, // 23: segue.Segment.indexes:type_name -> segue.IndexReference
-	43, // 24: segue.Segment.range:type_name -> segue.HashRange
+	44, // 24: segue.Segment.range:type_name -> segue.HashRange
 	11, // 25: segue.TombstoneFile.file:type_name -> segue.FileReference
 	14, // 26: segue.ShardContents.segments:type_name -> segue.Segment
 	15, // 27: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
 	1,  // 28: segue.Manifest.header:type_name -> segue.RecordHeader
 	16, // 29: segue.Manifest.contents:type_name -> segue.ShardContents
-	38, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	39, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
 	17, // 31: segue.Manifest.retired_files:type_name -> segue.RetiredFile
 	10, // 32: segue.Manifest.sealed_shard:type_name -> segue.Shard
 	8,  // 33: segue.Snapshot.collection:type_name -> segue.CollectionRecord
@@ -2588,25 +2677,26 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	21, // 35: segue.NameHistory.releases:type_name -> segue.NameRelease
 	8,  // 36: segue.NameRelease.collection:type_name -> segue.CollectionRecord
 	1,  // 37: segue.CallHistory.header:type_name -> segue.RecordHeader
-	27, // 38: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	28, // 38: segue.CallHistory.calls:type_name -> segue.RecordedCall
 	1,  // 39: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	39, // 40: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	40, // 41: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	26, // 42: segue.Role.grants:type_name -> segue.Grant
-	1,  // 43: segue.LogOwners.header:type_name -> segue.RecordHeader
-	41, // 44: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 45: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	19, // 46: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	7,  // 47: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
-	16, // 48: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	24, // 49: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	25, // 50: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	29, // 51: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 40: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	41, // 41: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	24, // 42: segue.AccessRecord.recent_calls:type_name -> segue.AccessCall
+	27, // 43: segue.Role.grants:type_name -> segue.Grant
+	1,  // 44: segue.LogOwners.header:type_name -> segue.RecordHeader
+	42, // 45: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 46: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	19, // 47: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 48: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	16, // 49: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	25, // 50: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	26, // 51: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	30, // 52: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -2621,7 +2711,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

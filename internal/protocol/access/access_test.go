@@ -30,6 +30,10 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
+	return createFixture(t)
+}
+
+func createFixture(t *testing.T) fixture {
 	policy, err := security.NewPolicy(security.Config{
 		OperatorTokens: []string{operatorToken}, ApplicationTokens: []string{applicationToken},
 		NodeTokens: []string{"node-token-0123456789"},
@@ -55,7 +59,8 @@ func (f fixture) checkCall(guard *Guard, credential string, privilege Privilege,
 }
 
 func (f fixture) setGrant(privilege, collection string, isGranted bool) error {
-	return SetGrant(f.ctx, "custom", &seguepb.Grant{Privilege: privilege, Collection: collection}, isGranted)
+	grant := &seguepb.Grant{Privilege: privilege, Collection: collection}
+	return SetGrant(f.ctx, "custom", GrantTarget{Grant: grant}, isGranted)
 }
 
 func TestGrantWorksOnAnotherProxyBeforeItPolls(t *testing.T) {
@@ -143,7 +148,7 @@ func TestGrantCoversOnlyItsDatabase(t *testing.T) {
 	f := newFixture(t)
 	setGrant := func(privilege, database, collection string, isGranted bool) error {
 		grant := &seguepb.Grant{Privilege: privilege, Database: database, Collection: collection}
-		return SetGrant(f.ctx, "custom", grant, isGranted)
+		return SetGrant(f.ctx, "custom", GrantTarget{Grant: grant}, isGranted)
 	}
 	require.NoError(t, setGrant("All", "shop", "*", true))
 	require.NoError(t, setGrant("Search", "", "*", true))

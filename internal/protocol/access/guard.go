@@ -25,18 +25,23 @@ var (
 	ErrDenied      = errors.New("permission denied")
 	ErrInvalid     = errors.New("invalid parameter")
 	ErrUnavailable = errors.New("the users and roles are unavailable")
+	// ErrResendOvertaken refuses a call that cannot be told from the resend of a call that has had its effect.
+	ErrResendOvertaken = errors.New("this call changed nothing, because it may be the resend of an equal call that " +
+		"another change has followed; read the state, and repeat the call if it is still needed " +
+		"(with a new idempotency key, if it has one)")
 )
 
 // Guard authenticates and authorizes the application calls of a proxy that has tokens. A nil Guard permits every call.
 type Guard struct {
 	registry
+	deliveries    deliveries
 	policy        *security.Policy
 	passwordSlots *semaphore.Weighted
 	// verifiedDigests maps a user name to the result of digestPassword for its last correct password.
 	verifiedDigests sync.Map
 }
 
-// NewGuard returns nil unless policy has tokens. The caller must run PollRules.
+// NewGuard returns nil unless policy has tokens. The caller must call RunBackground.
 func NewGuard(policy *security.Policy, store *catalog.Catalog) *Guard {
 	if !policy.IsAuthenticationEnabled() {
 		return nil
@@ -46,8 +51,18 @@ func NewGuard(policy *security.Policy, store *catalog.Catalog) *Guard {
 			Logger: slog.Default(), store: store,
 			loadSlot: semaphore.NewWeighted(1), repairWake: make(chan struct{}, 1),
 		},
-		policy: policy, passwordSlots: semaphore.NewWeighted(maxPasswordCheckCount),
+		deliveries: deliveries{callIDs: map[uint64]bool{}, wake: make(chan struct{}, 1)},
+		policy:     policy, passwordSlots: semaphore.NewWeighted(maxPasswordCheckCount),
 	}
+}
+
+// RunBackground keeps the proxy's copy of the record and the stored ones current. It returns when ctx ends.
+func (g *Guard) RunBackground(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { g.runRepairs(ctx) })
+	group.Go(func() { g.runNotices(ctx) })
+	g.pollRules(ctx)
+	group.Wait()
 }
 
 // caller is an authenticated call.
@@ -57,6 +72,9 @@ type caller struct {
 	userName   string
 	isOperator bool
 	privilege  Privilege
+	// passwordDigest is the result of digestPassword for the user against which password was verified.
+	password       string
+	passwordDigest [sha256.Size]byte
 }
 
 type callerKey struct{}
@@ -79,13 +97,12 @@ func (g *Guard) peekCaller(authorization string, privilege Privilege) (c caller,
 	}
 	name, password, _ := security.DecodeLogin(authorization)
 	user := g.findUser(name)
-	digest, _ := g.verifiedDigests.Load(name)
-	return caller{
-			guard:     g,
-			userName:  name,
-			privilege: privilege,
-		}, user != nil &&
-			digest == digestPassword(user, password)
+	c = caller{
+		guard: g, userName: name, privilege: privilege,
+		password: password, passwordDigest: digestPassword(user, password),
+	}
+	verified, _ := g.verifiedDigests.Load(name)
+	return c, user != nil && verified == c.passwordDigest
 }
 
 // MayBeUser reports whether only Authorize can tell if a credential is that of a user. It does not block. With
@@ -112,9 +129,11 @@ func (g *Guard) Authorize(ctx context.Context, authorization string, privilege P
 	}
 	c, isKnown := g.peekCaller(authorization, privilege)
 	if !isKnown {
-		if err := g.verifyLogin(ctx, authorization); err != nil {
+		user, err := g.verifyLogin(ctx, authorization)
+		if err != nil {
 			return nil, err
 		}
+		c.passwordDigest = digestPassword(user, c.password)
 	}
 	// A user without grants may list the collections, and gets none.
 	if privilege == AnyGrant {
@@ -123,23 +142,24 @@ func (g *Guard) Authorize(ctx context.Context, authorization string, privilege P
 	return context.WithValue(ctx, callerKey{}, &c), c.checkScope(ctx, someScope)
 }
 
-func (g *Guard) verifyLogin(ctx context.Context, authorization string) error {
+// verifyLogin returns the user whose password authorization has.
+func (g *Guard) verifyLogin(ctx context.Context, authorization string) (*seguepb.User, error) {
 	name, password, isLogin := security.DecodeLogin(authorization)
 	if !isLogin {
-		return security.ErrUnauthenticated
+		return nil, security.ErrUnauthenticated
 	}
 	checked := g.findUser(name)
 	if err := g.verifyPassword(ctx, name, checked, password); !errors.Is(err, security.ErrUnauthenticated) {
-		return err
+		return checked, err
 	}
 	// Another proxy may just have stored the user or the password.
 	if err := g.reloadRules(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if current := g.findUser(name); !slices.Equal(current.GetPasswordHash(), checked.GetPasswordHash()) {
-		return g.verifyPassword(ctx, name, current, password)
+		return current, g.verifyPassword(ctx, name, current, password)
 	}
-	return security.ErrUnauthenticated
+	return nil, security.ErrUnauthenticated
 }
 
 // verifyPassword returns security.ErrUnauthenticated for a wrong password, and for a nil user.
@@ -173,6 +193,10 @@ func (c caller) checkScope(ctx context.Context, scope Scope) error {
 	if c.isPermitted(scope) || c.userName != "" && c.guard.reloadRules(ctx) == nil && c.isPermitted(scope) {
 		return nil
 	}
+	return c.newDeniedError(scope)
+}
+
+func (c caller) newDeniedError(scope Scope) error {
 	lack, target := "lacks the privilege "+string(c.privilege), ""
 	if c.privilege == AnyGrant {
 		lack = "has no privilege"

@@ -81,17 +81,17 @@ func (r *registry) reloadRules(ctx context.Context) error {
 	return r.loadError
 }
 
-// PollRules returns when ctx ends.
-func (r *registry) PollRules(ctx context.Context) {
-	go func() {
-		for syncutil.SleepOrWake(ctx, repairInterval, r.repairWake) {
-			r.repairRecord(ctx)
-			syncutil.Sleep(ctx, pollInterval)
-		}
-	}()
+func (r *registry) pollRules(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
 		// A call that needs the rules reports the error.
 		_ = r.reloadRules(ctx)
+	}
+}
+
+func (r *registry) runRepairs(ctx context.Context) {
+	for syncutil.SleepOrWake(ctx, repairInterval, r.repairWake) {
+		r.repairRecord(ctx)
+		syncutil.Sleep(ctx, pollInterval)
 	}
 }
 

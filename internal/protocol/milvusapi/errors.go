@@ -47,6 +47,7 @@ var errorClasses = []struct {
 	codes    ErrorCodes
 }{
 	{ErrOutcomeUnknown, ErrorCodes{10001, commonpb.ErrorCode_UnexpectedError, codes.DeadlineExceeded}},
+	{access.ErrResendOvertaken, ErrorCodes{10001, commonpb.ErrorCode_UnexpectedError, codes.DeadlineExceeded}},
 	{ErrUnavailable, ErrorCodes{2, commonpb.ErrorCode_NotReadyServe, codes.Unavailable}},
 	{access.ErrUnavailable, ErrorCodes{2, commonpb.ErrorCode_NotReadyServe, codes.Unavailable}},
 	{security.ErrUnauthenticated, ErrorCodes{1800, commonpb.ErrorCode_PermissionDenied, codes.Unauthenticated}},

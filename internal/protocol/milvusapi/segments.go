@@ -148,7 +148,11 @@ func (s *Server) GetCompactionStateWithPlans(
 	ctx context.Context,
 	request *milvuspb.GetCompactionPlansRequest,
 ) (*milvuspb.GetCompactionPlansResponse, error) {
-	state, err := s.backend.GetCollectionState(ctx, uint64(request.GetCompactionID()))
+	collection, err := s.findByNameOrID(ctx, "", request.GetCompactionID())
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.backend.GetCollectionState(ctx, collection.GetCollection().GetId())
 	if err != nil {
 		return nil, err
 	}

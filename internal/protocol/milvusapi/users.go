@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
@@ -26,6 +27,17 @@ func decodePassword(encoded string) (string, error) {
 		return "", newInvalidError("the password is not in base64")
 	}
 	return string(password), nil
+}
+
+// OmitPasswords returns request, or a copy without its passwords. A fast hash of the result can be stored.
+func OmitPasswords(request proto.Message) proto.Message {
+	switch request := request.(type) {
+	case *milvuspb.CreateCredentialRequest:
+		return &milvuspb.CreateCredentialRequest{Username: request.GetUsername()}
+	case *milvuspb.UpdateCredentialRequest:
+		return &milvuspb.UpdateCredentialRequest{Username: request.GetUsername()}
+	}
+	return request
 }
 
 // CreateCredential creates a user.
@@ -158,13 +170,16 @@ func (s *Server) OperatePrivilege(
 	case object == collectionObject && isWildcard:
 		grant.Privilege = access.GroupReadWrite
 	case object == globalObject:
-		grant.Collection = access.AllCollections
+		grant.Collection = cmp.Or(grant.Collection, access.AllCollections)
 	case object == userObject && (isWildcard || grant.Collection != access.AllCollections):
 		return nil, newUnsupportedError("a grant on a single user, or of every privilege on users")
 	case object != collectionObject && object != userObject:
 		return nil, newInvalidError("the object type is %.64q, expected Collection, Global or User", object)
 	}
-	return s.setGrant(ctx, entity.GetRole(), entity.GetDbName(), grant, request.GetType())
+	// Java's revokePrivilege does not send its dbName.
+	mayLackDatabase := entity.GetDbName() == "" && isJavaSDK(getHeader(ctx, userAgentHeader))
+	target := access.GrantTarget{Grant: grant, MayLackDatabase: mayLackDatabase}
+	return s.setGrant(ctx, entity.GetRole(), entity.GetDbName(), target, request.GetType())
 }
 
 // OperatePrivilegeV2 grants or revokes a privilege or a built-in group.
@@ -176,7 +191,7 @@ func (s *Server) OperatePrivilegeV2(
 		Privilege:  request.GetGrantor().GetPrivilege().GetName(),
 		Collection: request.GetCollectionName(),
 	}
-	return s.setGrant(ctx, request.GetRole(), request.GetDbName(), grant, request.GetType())
+	return s.setGrant(ctx, request.GetRole(), request.GetDbName(), access.GrantTarget{Grant: grant}, request.GetType())
 }
 
 // getGrantDatabase returns the database that a call on grants names, or else the selected one.
@@ -185,7 +200,7 @@ func getGrantDatabase(ctx context.Context, name string) string {
 }
 
 func (s *Server) setGrant(
-	ctx context.Context, role *milvuspb.RoleEntity, databaseName string, grant *seguepb.Grant,
+	ctx context.Context, role *milvuspb.RoleEntity, databaseName string, grant access.GrantTarget,
 	operation milvuspb.OperatePrivilegeType,
 ) (_ *commonpb.Status, err error) {
 	grant.Database = getGrantDatabase(ctx, databaseName)
@@ -201,7 +216,27 @@ func (s *Server) setGrant(
 	if err != nil {
 		return nil, err
 	}
+	grant.AliasedScopes = listAliasedScopes(s.backend.GetRouting(), grant.Grant)
 	return toStatus(access.SetGrant(ctx, role.GetName(), grant, isGranted))
+}
+
+// listAliasedScopes returns the collections for which the name in grant is an alias, unless a collection in the scope
+// of grant has that name. It uses the proxy's routing, so that a revocation needs no leader.
+func listAliasedScopes(routing *seguepb.Routing, grant *seguepb.Grant) (scopes []access.Scope) {
+	for _, collection := range routing.GetCollections() {
+		scope := access.GetScope(collection)
+		if grant.GetDatabase() != access.AllDatabases && grant.GetDatabase() != scope.Database {
+			continue
+		}
+		if scope.Collection == grant.GetCollection() {
+			return nil
+		}
+		targetID, isAlias := routing.GetAliases()[catalog.QualifyName(scope.Database, grant.GetCollection())]
+		if isAlias && targetID == collection.GetCollection().GetId() {
+			scopes = append(scopes, scope)
+		}
+	}
+	return scopes
 }
 
 // SelectGrant returns the grants of a role that apply in a database, or those on one object name.
@@ -228,7 +263,7 @@ func (s *Server) SelectGrant(
 			continue
 		}
 		object := collectionObject
-		if access.NeedsAllCollections(grant.GetPrivilege()) {
+		if grant.GetCollection() == access.AllCollections && access.NeedsAllCollections(grant.GetPrivilege()) {
 			object = globalObject
 		}
 		response.Entities = append(response.Entities, &milvuspb.GrantEntity{

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/protocol/access"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/transport/precondition"
 	"github.com/segue-db/segue/internal/transport/unary"
@@ -33,6 +34,8 @@ type clientCall struct {
 	isSent bool
 	// equalCallIDs has the earlier calls that the leader has named in its last response.
 	equalCallIDs []uint64
+	// accessCall takes the leader's part for a change of the users and roles.
+	accessCall access.Call
 }
 
 type clientCallKey struct{}
@@ -48,6 +51,13 @@ func getClientCall(ctx context.Context) *clientCall {
 // interceptCatalogCalls returns the interceptor of config, with a clientCall for each method that is not short.
 // sendNotice tells the leader that a call will not be resent, and may block.
 func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) grpc.UnaryServerInterceptor {
+	confirmDelivery := func(call *clientCall) {
+		if call.accessCall.MayBeStored() {
+			call.accessCall.ConfirmDelivery()
+		} else {
+			sendNotice(call.ID)
+		}
+	}
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if config.MethodTraits[info.FullMethod].IsShort {
 			return config.Interceptor(ctx, request, info, handler)
@@ -57,10 +67,15 @@ func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) 
 			return nil, status.Errorf(codes.InvalidArgument, "encode the request: %v", err)
 		}
 		answered := unary.GetConnectionState[answeredCalls](ctx)
-		if endedID := answered.beginCall(call); endedID != 0 {
-			go sendNotice(endedID)
+		if ended := answered.beginCall(call); ended != nil {
+			go confirmDelivery(ended)
 		}
-		response, err := config.Interceptor(context.WithValue(ctx, clientCallKey{}, call), request, info, handler)
+		call.accessCall.Call = call.Call
+		callContext := access.WithCall(context.WithValue(ctx, clientCallKey{}, call), &call.accessCall)
+		response, err := config.Interceptor(callContext, request, info, handler)
+		if call.accessCall.MayBeStored() {
+			call.isSent, call.equalCallIDs = true, call.accessCall.EqualIDs
+		}
 		// The SDKs resend a call after UNAVAILABLE unless they have abandoned it. A key counts for any connection.
 		mayBeResent := status.Code(err) == codes.Unavailable && ctx.Err() == nil || call.headers.IdempotencyKey != ""
 		if !call.isSent || mayBeResent {
@@ -68,8 +83,8 @@ func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) 
 		}
 		answered.recordAnswer(call)
 		// The hash of a Node call matches no new call, so it stays recorded, in case a load balancer sends the ACK.
-		if callID := call.ID; call.headers.NodeCallKey == "" {
-			unary.RunAfterDelivery(ctx, func() { sendNotice(callID) })
+		if call.headers.NodeCallKey == "" {
+			unary.RunAfterDelivery(ctx, func() { confirmDelivery(call) })
 		}
 		return response, err
 	}
@@ -79,7 +94,7 @@ func newClientCall(ctx context.Context, method string, request proto.Message) (*
 	headers := milvusapi.ParseResendHeaders(ctx)
 	prefix := fmt.Appendf(nil, "%s %q %q ", method, headers.IdempotencyKey, headers.NodeCallKey)
 	prefix = append(prefix, milvusapi.GetDatabaseHeader(ctx)...)
-	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, request)
+	content, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, milvusapi.OmitPasswords(request))
 	digest := sha256.Sum256(content)
 	return &clientCall{headers: headers, Call: precondition.Call{
 		ID:             rand.Uint64() | 1,
@@ -100,8 +115,8 @@ type answeredCalls struct {
 }
 
 // beginCall sets call.AnsweredIDs. If another call of Node with the same millisecond has been answered, that client's
-// clock may be frozen, so that new calls have old hashes. It then returns the ID of that call, which needs a notice.
-func (a *answeredCalls) beginCall(call *clientCall) (endedID uint64) {
+// clock may be frozen, so that new calls have old hashes. It then returns that call, which needs a notice.
+func (a *answeredCalls) beginCall(call *clientCall) (ended *clientCall) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	call.AnsweredIDs = slices.Clone(a.equalCallIDs[call.RequestHash])
@@ -110,10 +125,10 @@ func (a *answeredCalls) beginCall(call *clientCall) (endedID uint64) {
 	}
 	last := a.lastNodeCall
 	if last == nil || last.headers.NodeCallKey != call.headers.NodeCallKey || last.RequestHash == call.RequestHash {
-		return 0
+		return nil
 	}
 	a.lastNodeCall = nil
-	return last.ID
+	return last
 }
 
 // recordAnswer exempts the later equal calls of the connection from the calls that call may have repeated.
