@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -40,10 +41,12 @@ func newBackupCommand(connection *connectionFlags) *cobra.Command {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			ctx, cancel := connection.newContext(command)
 			defer cancel()
+			connection.s3.IdleTimeout = backup.IdleTimeout
 			location, err := f.openLocation(ctx)
 			if err != nil {
 				return fmt.Errorf("--location: %w", err)
 			}
+			location.OnNotice = newProgressDisplay(command.ErrOrStderr(), command.Name()).ReportNotice
 			return action(f, ctx, location, command, arguments)
 		}
 		connection.addStoreFlagsTo(command)
@@ -72,9 +75,10 @@ func newBackupCommand(connection *connectionFlags) *cobra.Command {
 	)
 	prune.Flags().
 		IntVar(&options.KeepCount, "keep", 0, "also delete what precedes the last N complete backups of each cluster")
-	prune.Flags().BoolVar(&options.BreaksLock, "break-lock", false, "continue after a prune that was killed")
+	prune.Flags().
+		BoolVar(&options.BreaksLock, "break-lock", false, "continue after a killed prune, or in a full bucket")
 	return newGroupCommand("backup", "Copy the cluster to another bucket or a directory, and restore it",
-		newTransfer("create [NAME]", "Keep every write acknowledged so far; NAME defaults to the time",
+		newTransfer("create [NAME]", "Keep every write acknowledged so far; NAME defaults to the time and the cluster",
 			cobra.MaximumNArgs(1), defaultBackupMiBPerSecond, (*backupFlags).createBackup),
 		newTransfer("verify NAME", "Read every file of a backup", cobra.ExactArgs(1), 0, (*backupFlags).verifyBackup),
 		newTransfer("restore NAME", "Fill an empty bucket, on which the nodes of a new cluster then start",
@@ -143,8 +147,12 @@ func (f *backupFlags) createBackup(
 	command *cobra.Command,
 	names []string,
 ) error {
-	name := append(names, time.Now().UTC().Format("20060102T150405Z"))[0]
-	bucket, err := f.connection.openStore(ctx)
+	if slices.Contains(names, "") {
+		return errors.New("the backup name is empty")
+	}
+	name := append(names, "")[0]
+	// CreateBackup refuses a bucket that is not the endpoint's.
+	bucket, err := f.connection.connectStore(ctx)
 	if err != nil {
 		return err
 	}

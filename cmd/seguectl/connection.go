@@ -190,6 +190,7 @@ func (f *connectionFlags) loadStoreConfig() (config objstore.S3Config, err error
 		AccessKey: cmp.Or(f.s3.AccessKey, file.ObjectStore.AccessKey, os.Getenv("SEGUE_S3_ACCESS_KEY")),
 		SecretKey: cmp.Or(f.s3.SecretKey, file.ObjectStore.SecretKey, os.Getenv("SEGUE_S3_SECRET_KEY")),
 	}
+	config.IdleTimeout = f.s3.IdleTimeout
 	config.SessionToken = cmp.Or(f.s3.SessionToken, os.Getenv("SEGUE_S3_SESSION_TOKEN"))
 	if config.IsVirtualHosted, err = strconv.ParseBool(
 		cmp.Or(os.Getenv("SEGUE_S3_VIRTUAL_HOSTED"), "false"),
@@ -202,10 +203,15 @@ func (f *connectionFlags) loadStoreConfig() (config objstore.S3Config, err error
 	return config, err
 }
 
+// openStore is for a command that calls no proxy, so the environment's bucket may be that of another cluster.
 func (f *connectionFlags) openStore(ctx context.Context) (objstore.Store, error) {
 	if f.endpoint != "" && f.s3.Bucket == "" && f.directory == "" {
 		return nil, errors.New("--endpoint does not select a bucket; pass --dir or --s3-bucket")
 	}
+	return f.connectStore(ctx)
+}
+
+func (f *connectionFlags) connectStore(ctx context.Context) (objstore.Store, error) {
 	config, err := f.loadStoreConfig()
 	if err != nil {
 		return nil, err

@@ -32,7 +32,10 @@ func makeImage(t *testing.T, bucket objstore.Store, sizes ...int) *descriptor {
 	for _, size := range sizes {
 		key, data := fmt.Sprint("collections/1/data/1-a-", size), bytes.Repeat([]byte{byte(size)}, size)
 		require.NoError(t, objstore.Create(t.Context(), bucket, key, data, nil))
-		builder.image.Files = append(builder.image.Files, file{key, uint64(size), format.Checksum(data)})
+		builder.image.Files = append(
+			builder.image.Files,
+			file{Key: key, SizeBytes: uint64(size), Checksum: format.Checksum(data)},
+		)
 	}
 	return builder.image
 }
@@ -228,7 +231,7 @@ func TestAliasThatMovesDuringABackupKeepsItsNewCollection(t *testing.T) {
 	directory, snapshots, err := newSnapshotSet(client, client.bucket, "").createSnapshots(t.Context())
 	require.NoError(t, err)
 	builder := &imageBuilder{image: &descriptor{Records: map[string][]byte{}}}
-	require.Equal(t, []uint64{2}, builder.addDirectory(directory, snapshots))
+	require.Equal(t, []uint64{2, 3}, builder.addDirectory(directory, snapshots))
 	stored, err := catalog.DecodeRecord(format.KindDirectory, builder.image.Records[catalog.DirectoryKey])
 	require.NoError(t, err)
 	require.Equal(t, map[string]uint64{"live": 2}, stored.(*seguepb.Directory).GetAliases())

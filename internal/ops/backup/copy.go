@@ -37,6 +37,14 @@ type Result struct {
 	// CopiedFileCount and CopiedBytes omit the files that the destination had.
 	CopiedFileCount int    `json:"copied_file_count"`
 	CopiedBytes     uint64 `json:"copied_bytes"`
+	// OmittedCollections were dropped during a creation, and are not in its backup.
+	OmittedCollections []string `json:"omitted_collections,omitempty"`
+}
+
+func newResult(name string, image *descriptor, copied []file) Result {
+	return Result{
+		Summary: image.summarize(name, StateComplete), CopiedFileCount: len(copied), CopiedBytes: sumSizes(copied),
+	}
 }
 
 // transferFiles reads and verifies each file at formatKey(file) of source, and passes the outcome to consume.
@@ -75,6 +83,21 @@ func transferFiles(
 	return group.Wait()
 }
 
+// readRange, unlike objstore.ReadRange, abandons no attempt for being slow.
+func readRange(
+	ctx context.Context,
+	store objstore.Store,
+	key string,
+	offset int64,
+	buffer []byte,
+) (byteCount int, err error) {
+	err = objstore.Retry(ctx, func(ctx context.Context) error {
+		byteCount, err = store.GetRange(ctx, key, offset, buffer)
+		return err
+	})
+	return byteCount, err
+}
+
 func readFile(ctx context.Context, store objstore.Store, key string, file file, limiter *rate.Limiter) ([]byte, error) {
 	// The extra byte detects an object that is longer than its reference.
 	buffer, offset := make([]byte, file.SizeBytes+1), 0
@@ -86,7 +109,7 @@ func readFile(ctx context.Context, store objstore.Store, key string, file file, 
 		if err := limiter.WaitN(ctx, min(len(part), rangeBytes)); err != nil {
 			return nil, err
 		}
-		byteCount, err := objstore.ReadRange(ctx, store, key, int64(offset), part)
+		byteCount, err := readRange(ctx, store, key, int64(offset), part)
 		if errors.Is(err, objstore.ErrNotFound) {
 			return nil, fmt.Errorf("%s %w: it does not exist", key, errFileDamaged)
 		} else if err != nil {

@@ -20,11 +20,15 @@ import (
 
 const (
 	descriptorVersion = 1
+	// copyNumberVersion is the version of a descriptor in which a file has a CopyNumber.
+	copyNumberVersion = 2
 	descriptorSuffix  = ".json.gz"
 
 	completePrefix   = "segue-backups/"
 	unfinishedPrefix = "segue-unfinished/"
 	filesPrefix      = "segue-files/"
+	retiredPrefix    = "segue-retired/"
+	pruningPrefix    = "segue-pruning/"
 	pruneLockKey     = "segue-prune-lock"
 )
 
@@ -51,11 +55,20 @@ type file struct {
 	Key       string `json:"key"`
 	SizeBytes uint64 `json:"size_bytes"`
 	Checksum  uint32 `json:"checksum"`
+	// CopyNumber counts the retired keys of the file in the location.
+	CopyNumber uint32 `json:"copy_number,omitempty"`
 }
 
-// formatLocationKey returns the same key in each backup that has the file.
+// fileKeyPattern matches the end of each result of formatLocationKey, also while a directory stores that file.
+var fileKeyPattern = regexp.MustCompile(`\.[0-9a-f]{8}(\.\d+)?(\.\w+\.partial)?$`)
+
+// formatLocationKey returns the same key in each backup that has the file, until that key is retired.
 func (f file) formatLocationKey() string {
-	return fmt.Sprintf("%s%s.%08x", filesPrefix, f.Key, f.Checksum)
+	key := fmt.Sprintf("%s%s.%08x", filesPrefix, f.Key, f.Checksum)
+	if f.CopyNumber > 0 {
+		return fmt.Sprintf("%s.%d", key, f.CopyNumber)
+	}
+	return key
 }
 
 func sumSizes(files []file) (sizeBytes uint64) {
@@ -92,12 +105,9 @@ func decodeDescriptor(data []byte) (*descriptor, error) {
 	if err := json.Unmarshal(data, decoded); err != nil {
 		return nil, err
 	}
-	if decoded.Version != descriptorVersion {
-		return nil, fmt.Errorf(
-			"its version is %d, and this seguectl reads version %d",
-			decoded.Version,
-			descriptorVersion,
-		)
+	if decoded.Version < descriptorVersion || decoded.Version > copyNumberVersion {
+		return nil, fmt.Errorf("its version is %d, and this seguectl reads versions %d to %d",
+			decoded.Version, descriptorVersion, copyNumberVersion)
 	}
 	for _, file := range decoded.Files {
 		if !fs.ValidPath(file.Key) {
@@ -157,32 +167,46 @@ func (d *descriptor) summarize(name, state string) Summary {
 	}
 }
 
+// readSummary returns objstore.ErrNotFound for an absent descriptor.
+func (l *Location) readSummary(ctx context.Context, prefix, name string) (Summary, error) {
+	state := StateComplete
+	if prefix == unfinishedPrefix {
+		state = StateUnfinished
+	}
+	decoded, err := l.readDescriptor(ctx, prefix, name)
+	if errors.Is(err, ErrDamaged) {
+		decoded, state = &descriptor{}, StateDamaged
+	} else if err != nil {
+		return Summary{}, err
+	}
+	summary := decoded.summarize(name, state)
+	summary.key = prefix + name + descriptorSuffix
+	return summary, nil
+}
+
 // ListBackups returns the backups, oldest first. A creation stores its complete descriptor before it deletes its
 // unfinished one, and the listing has the opposite order, so it has at least one of them.
 func (l *Location) ListBackups(ctx context.Context) ([]Summary, error) {
 	summaries := []Summary{}
-	for _, kind := range []struct{ prefix, state string }{{unfinishedPrefix, StateUnfinished}, {completePrefix, StateComplete}} {
-		sizes, err := l.listSizes(ctx, kind.prefix)
+	// names keeps those of the unfinished descriptors, since a listing may not show a new complete one yet.
+	names := map[string]bool{}
+	for _, prefix := range []string{unfinishedPrefix, completePrefix} {
+		sizes, err := l.listSizes(ctx, prefix)
 		if err != nil {
 			return nil, err
 		}
 		for key := range sizes {
-			name, isDescriptor := strings.CutSuffix(strings.TrimPrefix(key, kind.prefix), descriptorSuffix)
-			if !isDescriptor || checkName(name) != nil {
-				continue
+			name, isDescriptor := strings.CutSuffix(strings.TrimPrefix(key, prefix), descriptorSuffix)
+			if isDescriptor && checkName(name) == nil {
+				names[name] = true
 			}
-			state := kind.state
-			decoded, err := l.readDescriptor(ctx, kind.prefix, name)
-			if errors.Is(err, objstore.ErrNotFound) {
-				continue
-			} else if errors.Is(err, ErrDamaged) {
-				decoded, state = &descriptor{}, StateDamaged
-			} else if err != nil {
+		}
+		for name := range names {
+			if summary, err := l.readSummary(ctx, prefix, name); err == nil {
+				summaries = append(summaries, summary)
+			} else if !errors.Is(err, objstore.ErrNotFound) {
 				return nil, err
 			}
-			summary := decoded.summarize(name, state)
-			summary.key = key
-			summaries = append(summaries, summary)
 		}
 	}
 	slices.SortFunc(summaries, func(left, right Summary) int {

@@ -92,28 +92,74 @@ func (s directoryStore) Delete(_ context.Context, key string) error {
 	return convertFileError(syncPath(filepath.Dir(path)))
 }
 
-// List requires a prefix that ends with a slash.
+// List requires a prefix that ends with a slash. It follows symbolic links, as the other methods do.
 func (s directoryStore) List(_ context.Context, prefix, startAfter string, limit int) ([]objstore.ObjectInfo, error) {
-	var objects []objstore.ObjectInfo
-	err := fs.WalkDir(
-		os.DirFS(s.path),
-		strings.TrimSuffix(prefix, "/"),
-		func(key string, entry fs.DirEntry, err error) error {
-			var info fs.FileInfo
-			if err == nil && !entry.IsDir() && key > startAfter {
-				if info, err = entry.Info(); err == nil {
-					objects = append(objects, objstore.ObjectInfo{Key: key, SizeBytes: info.Size()})
-				}
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		},
+	walker := directoryWalker{root: s.path, keysByTarget: map[string]string{}}
+	if err := walker.visitKey(strings.TrimSuffix(prefix, "/"), ""); err != nil {
+		return nil, fmt.Errorf("%w: %w", objstore.ErrRejected, err)
+	}
+	objects := slices.DeleteFunc(
+		walker.objects,
+		func(object objstore.ObjectInfo) bool { return object.Key <= startAfter },
 	)
 	slices.SortFunc(objects, func(left, right objstore.ObjectInfo) int { return strings.Compare(left.Key, right.Key) })
 	if limit > 0 {
 		objects = objects[:min(limit, len(objects))]
 	}
-	return objects, convertFileError(err)
+	return objects, nil
+}
+
+// directoryWalker refuses two keys of one file, because the deletion of one would remove both.
+type directoryWalker struct {
+	root string
+	// keysByTarget has the visited keys by their paths without symbolic links.
+	keysByTarget map[string]string
+	objects      []objstore.ObjectInfo
+}
+
+// visitKey skips what is deleted meanwhile. parentTarget is the resolved path of key's directory, or empty.
+func (w *directoryWalker) visitKey(key, parentTarget string) error {
+	path := filepath.Join(w.root, key)
+	info, err := os.Lstat(path)
+	if err != nil {
+		return ignoreAbsence(err)
+	}
+	target := filepath.Join(parentTarget, info.Name())
+	if parentTarget == "" || info.Mode()&fs.ModeSymlink != 0 {
+		if target, err = filepath.EvalSymlinks(path); err == nil {
+			info, err = os.Stat(target)
+		}
+		if err != nil {
+			return fmt.Errorf("resolve %s: %w", path, err)
+		}
+	}
+	if other, isVisited := w.keysByTarget[target]; isVisited {
+		return fmt.Errorf("%s and %s both lead to %s; remove one symbolic link", other, key, target)
+	}
+	w.keysByTarget[target] = key
+	if !info.IsDir() {
+		w.objects = append(w.objects, objstore.ObjectInfo{Key: key, SizeBytes: info.Size()})
+		return nil
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return ignoreAbsence(err)
+	}
+	for _, entry := range entries {
+		// Only root may read this directory at the top of a file system.
+		if entry.Name() == "lost+found" {
+			continue
+		}
+		if err := w.visitKey(key+"/"+entry.Name(), target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

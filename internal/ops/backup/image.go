@@ -1,15 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
@@ -53,7 +51,7 @@ func (s *snapshotSet) captureImage(ctx context.Context) (*descriptor, error) {
 		return nil, err
 	}
 	// The gate and the ID counter are read after the snapshots, so they cover every row of those.
-	cluster, err := s.catalog.ReadCluster(ctx)
+	cluster, err := s.catalog.ReadCurrentCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -61,64 +59,42 @@ func (s *snapshotSet) captureImage(ctx context.Context) (*descriptor, error) {
 	if _, isKnown := format.Generations[generation]; !isKnown {
 		return nil, fmt.Errorf("the cluster writes generation %d, which this seguectl does not know", generation)
 	}
+	if generation < s.releasedGeneration {
+		return nil, fmt.Errorf("the cluster was downgraded to generation %d meanwhile; repeat the command", generation)
+	}
 	b := &imageBuilder{
-		epoch: cluster.GetHeader().GetEpoch(), files: map[string]*seguepb.FileReference{},
+		epoch: cluster.GetHeader().GetEpoch(),
 		image: &descriptor{
 			Version: descriptorVersion, ClusterID: cluster.GetClusterId(), Generation: generation,
 			Records: map[string][]byte{},
 		},
 	}
-	var records []*seguepb.Snapshot
+	var captures []*capture
 	for _, id := range b.addDirectory(source, snapshots) {
-		records = append(records, snapshots[id])
+		captures = append(captures, s.captures[id])
 	}
-	contents, err := s.readContents(ctx, records)
-	if err != nil {
-		return nil, err
-	}
-	b.addCollections(records, contents)
+	b.addCollections(captures)
 	b.addCluster(cluster)
+	return b.image, cmp.Or(b.err, s.copyRecords(ctx, b.image))
+}
+
+// copyRecords omits a corrupt record that the nodes replace without a loss.
+func (s *snapshotSet) copyRecords(ctx context.Context, image *descriptor) error {
 	for key, kind := range copiedRecordKinds {
 		data, _, err := objstore.Read(ctx, s.bucket, key)
 		if err == nil {
-			b.image.Records[key] = data
 			_, err = catalog.DecodeRecord(kind, data)
 		}
-		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-			return nil, fmt.Errorf("%s: %w", key, err)
+		switch {
+		case err == nil:
+			image.Records[key] = data
+		case errors.Is(err, format.ErrCorrupt) && key != catalog.AccessKey:
+			s.reportNotice("the backup omits the optional object %s: %v", key, err)
+		case !errors.Is(err, objstore.ErrNotFound):
+			return fmt.Errorf("%s: %w", key, err)
 		}
 	}
-	return b.image, b.err
-}
-
-// readContents returns the contents of each shard of snapshots, by the key of its manifest.
-func (s *snapshotSet) readContents(
-	ctx context.Context, snapshots []*seguepb.Snapshot,
-) (map[string]*seguepb.ShardContents, error) {
-	var mutex sync.Mutex
-	contents := map[string]*seguepb.ShardContents{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(recordConcurrency)
-	for _, snapshot := range snapshots {
-		for _, shard := range snapshot.GetCollection().GetShards() {
-			group.Go(func() error {
-				id := snapshot.GetCollection().GetId()
-				manifest, err := s.catalog.ReadManifest(ctx, id, shard.GetId())
-				key, shardContents := catalog.FormatManifestKey(
-					id,
-					shard.GetId(),
-				), manifest.GetSnapshots()[snapshot.GetId()]
-				if err == nil && shardContents == nil {
-					return fmt.Errorf("%s lacks the backup's snapshot, which may have been dropped", key)
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				contents[key] = shardContents
-				return err
-			})
-		}
-	}
-	return contents, group.Wait()
+	return nil
 }
 
 // addDirectory returns the IDs of the collections that have a name and a snapshot.
@@ -139,12 +115,11 @@ func (b *imageBuilder) addDirectory(source *seguepb.Directory, snapshots map[uin
 }
 
 // addCollections starts each log above every position of its shards, so that later writes replace the restored rows.
-func (b *imageBuilder) addCollections(snapshots []*seguepb.Snapshot, contents map[string]*seguepb.ShardContents) {
+func (b *imageBuilder) addCollections(captures []*capture) {
 	logStarts := map[uint32]uint64{}
-	for _, snapshot := range snapshots {
-		for _, shard := range snapshot.GetCollection().GetShards() {
-			key := catalog.FormatManifestKey(snapshot.GetCollection().GetId(), shard.GetId())
-			logStarts[shard.GetLog()] = max(logStarts[shard.GetLog()], contents[key].GetFlushSequence(), 1)
+	for _, captured := range captures {
+		for index, shard := range captured.snapshot.GetCollection().GetShards() {
+			logStarts[shard.GetLog()] = max(logStarts[shard.GetLog()], captured.contents[index].GetFlushSequence(), 1)
 		}
 	}
 	for log, start := range logStarts {
@@ -154,27 +129,50 @@ func (b *imageBuilder) addCollections(snapshots []*seguepb.Snapshot, contents ma
 			&seguepb.CounterRecord{Header: b.newHeader(), Value: start},
 		)
 	}
-	for _, snapshot := range snapshots {
+	for _, captured := range captures {
+		snapshot := captured.snapshot
 		record := snapshot.GetCollection()
 		record.Header = b.newHeader()
 		catalog.ClearDropAttributes(record)
 		schema.DisableTTL(record, snapshot.GetCreatedUnixMs())
 		for _, codebook := range record.GetCodebooks() {
-			codebook.FlushedRowCount, b.files[codebook.GetFile().GetKey()] = 0, codebook.GetFile()
+			codebook.FlushedRowCount = 0
 		}
 		b.addRecord(catalog.FormatCollectionKey(record.GetId()), format.KindCollection, record)
-		for _, shard := range record.GetShards() {
-			key := catalog.FormatManifestKey(record.GetId(), shard.GetId())
-			contents[key].FlushSequence = logStarts[shard.GetLog()]
-			b.addRecord(key, format.KindManifest, &seguepb.Manifest{Header: b.newHeader(), Contents: contents[key]})
-			for _, reference := range catalog.ListFiles(contents[key]) {
-				b.files[reference.GetKey()] = reference
+		for index, shard := range record.GetShards() {
+			key, contents := catalog.FormatManifestKey(record.GetId(), shard.GetId()), captured.contents[index]
+			contents.FlushSequence = logStarts[shard.GetLog()]
+			b.addRecord(key, format.KindManifest, &seguepb.Manifest{Header: b.newHeader(), Contents: contents})
+		}
+	}
+	b.files = listReferences(captures)
+	b.image.Files = describeFiles(b.files)
+}
+
+// listReferences returns the files of captures by key.
+func listReferences(captures []*capture) map[string]*seguepb.FileReference {
+	references := map[string]*seguepb.FileReference{}
+	for _, captured := range captures {
+		for _, codebook := range captured.snapshot.GetCollection().GetCodebooks() {
+			references[codebook.GetFile().GetKey()] = codebook.GetFile()
+		}
+		for _, contents := range captured.contents {
+			for _, reference := range catalog.ListFiles(contents) {
+				references[reference.GetKey()] = reference
 			}
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(b.files)) {
-		b.image.Files = append(b.image.Files, file{key, b.files[key].GetSizeBytes(), b.files[key].GetChecksum()})
+	return references
+}
+
+func describeFiles(references map[string]*seguepb.FileReference) (files []file) {
+	for _, key := range slices.Sorted(maps.Keys(references)) {
+		files = append(
+			files,
+			file{Key: key, SizeBytes: references[key].GetSizeBytes(), Checksum: references[key].GetChecksum()},
+		)
 	}
+	return files
 }
 
 // addCluster follows addCollections. A restore adds the cluster ID.

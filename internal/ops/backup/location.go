@@ -14,8 +14,10 @@ import (
 // Location holds any number of backups, which share their files.
 type Location struct {
 	// URL is the argument of OpenLocation, without a final slash.
-	URL   string
-	store objstore.Store
+	URL string
+	// OnNotice, if set, receives what the operator should know of a command that continues. Calls may be concurrent.
+	OnNotice func(message string)
+	store    objstore.Store
 	// prefix precedes every key in store.
 	prefix string
 }
@@ -40,17 +42,26 @@ func OpenLocation(ctx context.Context, locationURL string, s3 objstore.S3Config)
 		location.store = directoryStore{parsed.Path}
 	case isPlain && parsed.Scheme == "s3" && parsed.Host != "":
 		s3.Bucket, location.prefix = parsed.Host, strings.TrimPrefix(parsed.Path+"/", "/")
-		if location.store, err = objstore.NewS3(s3); err != nil {
+		s3.IdleTimeout = IdleTimeout
+		store, err := objstore.NewS3(s3)
+		if err != nil {
 			return nil, err
 		}
+		location.store = location.limitRetries(store)
 	default:
 		return nil, fmt.Errorf("the location is %q, expected s3://BUCKET/PREFIX or file:///PATH", locationURL)
 	}
-	// Later requests are retried without a limit, so an unreachable store must be reported here.
+	// Later requests are retried for minutes, so an unreachable store must be reported here.
 	if _, err := location.store.List(ctx, location.prefix+completePrefix, "", 1); err != nil {
 		return nil, fmt.Errorf("%s: %w", location.URL, err)
 	}
 	return location, nil
+}
+
+func (l *Location) reportNotice(format string, arguments ...any) {
+	if l.OnNotice != nil {
+		l.OnNotice(fmt.Sprintf(format, arguments...))
+	}
 }
 
 func (l *Location) readObject(ctx context.Context, key string) ([]byte, error) {

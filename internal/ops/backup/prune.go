@@ -2,25 +2,18 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/segue-db/segue/internal/storage/objstore"
 )
-
-var errPruneLocked = errors.New("`backup prune` is running in this location; " +
-	"if it was killed, run `seguectl backup prune --break-lock`")
 
 // PruneOptions selects the backups to delete.
 type PruneOptions struct {
 	Names []string
 	// KeepCount, if positive, also selects each backup that precedes the last KeepCount complete ones of its cluster.
 	KeepCount int
-	// BreaksLock states that no other prune is running.
+	// BreaksLock states that no other prune is running, and no creation either if the location refuses the lock.
 	BreaksLock bool
 }
 
@@ -33,21 +26,25 @@ type PruneResult struct {
 
 // PruneBackups deletes the selected backups, and then every file that no other backup has.
 func (l *Location) PruneBackups(ctx context.Context, options PruneOptions) (result PruneResult, err error) {
+	var lockKeys []string
 	if options.BreaksLock {
-		if err := l.deleteObject(ctx, pruneLockKey); err != nil {
-			return result, err
-		}
+		err = l.breakLock(ctx)
 	}
-	if err := l.createObject(ctx, pruneLockKey, []byte(rand.Text())); errors.Is(err, objstore.ErrPreconditionFailed) {
-		return result, errPruneLocked
+	if err == nil {
+		lockKeys, err = l.acquireLock(ctx)
+	}
+	defer func() {
+		if errors.Is(err, errNotRetired) {
+			err = fmt.Errorf("%w; the lock remains until `seguectl backup prune --break-lock`", err)
+		} else {
+			err = errors.Join(err, l.releaseLock(ctx, lockKeys))
+		}
+	}()
+	if options.BreaksLock && errors.Is(err, errLockRefused) && ctx.Err() == nil {
+		l.reportNotice("continuing without the lock, which the location refuses")
 	} else if err != nil {
 		return result, err
 	}
-	defer func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-		defer cancel()
-		err = errors.Join(err, l.deleteObject(ctx, pruneLockKey))
-	}()
 	summaries, err := l.ListBackups(ctx)
 	if err != nil {
 		return result, err
@@ -57,7 +54,7 @@ func (l *Location) PruneBackups(ctx context.Context, options PruneOptions) (resu
 		return result, err
 	}
 	for _, summary := range selected {
-		if err := l.deleteObject(ctx, summary.key); err != nil {
+		if err := l.deleteOrRetire(ctx, summary.key); err != nil {
 			return result, err
 		}
 		result.Names = append(result.Names, summary.Name)
@@ -103,11 +100,10 @@ func (l *Location) deleteUnusedFiles(ctx context.Context, result *PruneResult) e
 			delete(sizes, file.formatLocationKey())
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(recordConcurrency)
-	for key, sizeBytes := range sizes {
+	// A symbolic link may lead to a directory that also has files of other programs.
+	maps.DeleteFunc(sizes, func(key string, _ uint64) bool { return !fileKeyPattern.MatchString(key) })
+	for _, sizeBytes := range sizes {
 		result.FileCount, result.SizeBytes = result.FileCount+1, result.SizeBytes+sizeBytes
-		group.Go(func() error { return l.deleteObject(ctx, key) })
 	}
-	return group.Wait()
+	return l.deleteOrRetire(ctx, slices.Sorted(maps.Keys(sizes))...)
 }

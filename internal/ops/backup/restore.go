@@ -62,6 +62,7 @@ func (l *Location) RestoreBackup(
 	if err != nil {
 		return result, err
 	}
+	bucket = l.limitRetries(bucket)
 	cluster, err := catalog.DecodeRecord(format.KindCluster, image.Records[catalog.ClusterKey])
 	if err != nil {
 		return result, newDamageError(name, []string{err.Error()})
@@ -109,7 +110,7 @@ func (l *Location) RestoreBackup(
 	if err := group.Wait(); err != nil {
 		return result, err
 	}
-	result = Result{image.summarize(name, StateComplete), len(missing), sumSizes(missing)}
+	result = newResult(name, image, missing)
 	return result, createRecord(ctx, bucket, catalog.ClusterKey, clusterData)
 }
 

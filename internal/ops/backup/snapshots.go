@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,9 +23,7 @@ const SnapshotPrefix = "backup:"
 
 const (
 	snapshotConcurrency = 8
-	// maxSnapshotRoundCount bounds the repetitions for names that move to other collections.
-	maxSnapshotRoundCount = 10
-	releaseTimeout        = 30 * time.Second
+	releaseTimeout      = 30 * time.Second
 )
 
 // Client is the part of admin.Client that a backup calls.
@@ -41,25 +40,47 @@ type snapshotSet struct {
 	catalog *catalog.Catalog
 	// locationPrefix is common to all creations in one location, and prefix extends it for this one.
 	locationPrefix, prefix string
+	reportNotice           func(format string, arguments ...any)
+	// storeFiles copies the files of snapshots that are released before the image is complete.
+	storeFiles func(ctx context.Context, files []file) error
+
+	// captures has the latest snapshot of each collection, by its ID.
+	captures map[uint64]*capture
+	// releasedGeneration is the highest generation that a released snapshot may need.
+	releasedGeneration uint32
+	// omittedNames has the collections of the start that the image lacks.
+	omittedNames []string
 }
 
 func newSnapshotSet(client Client, bucket objstore.Store, locationURL string) *snapshotSet {
 	digest := sha256.Sum256([]byte(locationURL))
 	locationPrefix := fmt.Sprintf("%s%x:", SnapshotPrefix, digest[:4])
-	return &snapshotSet{client, bucket, catalog.New(bucket), locationPrefix, locationPrefix + rand.Text()[:8] + ":"}
+	return &snapshotSet{
+		client: client, bucket: bucket, catalog: catalog.New(bucket), captures: map[uint64]*capture{},
+		locationPrefix: locationPrefix, prefix: locationPrefix + rand.Text()[:8] + ":",
+	}
 }
 
-func (s *snapshotSet) checkCluster(ctx context.Context) error {
+// checkCluster refuses the bucket of another cluster, and a record that only the leader knows to be outdated.
+func (s *snapshotSet) checkCluster(ctx context.Context) (clusterID string, err error) {
 	running, err := s.client.GetStatus(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	stored, err := s.catalog.ReadCluster(ctx)
-	if err == nil && stored.GetClusterId() != running.GetClusterId() {
-		return fmt.Errorf("the endpoint has cluster %s, and the bucket has cluster %s",
+	if err != nil {
+		return "", err
+	}
+	if stored.GetClusterId() != running.GetClusterId() {
+		return "", fmt.Errorf("the endpoint has cluster %s, and the bucket has cluster %s",
 			running.GetClusterId(), stored.GetClusterId())
 	}
-	return err
+	for _, damage := range running.GetDamages() {
+		if slices.Contains([]string{catalog.ClusterKey, catalog.DirectoryKey, catalog.AccessKey}, damage.GetKey()) {
+			return "", &catalog.Damage{Key: damage.GetKey(), Problem: damage.GetProblem()}
+		}
+	}
+	return stored.GetClusterId(), nil
 }
 
 // dropSnapshots reads the names from the bucket, since ListSnapshots omits those that a failed leader has left incomplete.
@@ -78,11 +99,20 @@ func (s *snapshotSet) dropSnapshots(ctx context.Context, prefix string) error {
 	return group.Wait()
 }
 
+// newReleaseContext returns a context that ends releaseTimeout after ctx.
+func newReleaseContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	releaseContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })
+	return releaseContext, func() {
+		stop()
+		cancel()
+	}
+}
+
 // releaseSnapshots continues for releaseTimeout after ctx has ended.
 func (s *snapshotSet) releaseSnapshots(ctx context.Context) error {
-	releaseContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	releaseContext, cancel := newReleaseContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout, cancel) })()
 	if err := s.dropSnapshots(releaseContext, s.prefix); err != nil {
 		return fmt.Errorf("the snapshots %s* remain until the next backup in this location: %w", s.prefix, err)
 	}
@@ -94,51 +124,4 @@ func ignoreNotFound(err error) error {
 		return nil
 	}
 	return err
-}
-
-// createSnapshots returns a directory, and snapshots by collection ID. Each collection of that directory has one if it,
-// its name or one of its aliases existed at the start. So a concurrent switch of a name loses neither side of it.
-func (s *snapshotSet) createSnapshots(ctx context.Context) (*seguepb.Directory, map[uint64]*seguepb.Snapshot, error) {
-	firstNames, firstIDs := map[string]bool{}, map[uint64]bool{}
-	for round := range maxSnapshotRoundCount {
-		directory, err := s.catalog.ReadDirectory(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		snapshots, requiredIDs := map[uint64]*seguepb.Snapshot{}, map[uint64]bool{}
-		for name, snapshot := range directory.GetSnapshots() {
-			if strings.HasPrefix(name, s.prefix) && snapshot.GetComplete() {
-				snapshots[snapshot.GetCollection().GetId()] = snapshot
-			}
-		}
-		for _, names := range []map[string]uint64{directory.GetCollections(), directory.GetAliases()} {
-			for name, id := range names {
-				if round == 0 {
-					firstNames[name], firstIDs[id] = true, true
-				}
-				requiredIDs[id] = requiredIDs[id] || firstNames[name] || firstIDs[id]
-			}
-		}
-		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(snapshotConcurrency)
-		isComplete := true
-		for name, id := range directory.GetCollections() {
-			if !requiredIDs[id] || snapshots[id] != nil || catalog.IsReservedName(name) {
-				continue
-			}
-			isComplete = false
-			group.Go(func() error {
-				err := s.client.CreateSnapshot(groupContext, fmt.Sprintf("%s%d:%d", s.prefix, round, id), name)
-				// The next round shows whether the collection still exists, or an earlier attempt has succeeded.
-				if ignoreNotFound(err) != nil && status.Code(err) != codes.AlreadyExists {
-					return fmt.Errorf("snapshot of collection %q: %w", name, err)
-				}
-				return nil
-			})
-		}
-		if err := group.Wait(); err != nil || isComplete {
-			return directory, snapshots, err
-		}
-	}
-	return nil, nil, fmt.Errorf("the names of the collections changed in each of %d attempts", maxSnapshotRoundCount)
 }

@@ -56,6 +56,9 @@ type S3Config struct {
 	AccessKey, SecretKey string
 	// SessionToken belongs to a temporary AccessKey.
 	SessionToken string
+	// IdleTimeout, if positive, ends a GET or a PUT only after that time without a byte, however slow it is.
+	// A node leaves it unset: it detects a stalled store by the deadlines of its requests.
+	IdleTimeout time.Duration
 	// TLS and Dial are optional.
 	TLS  *tls.Config
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -71,6 +74,7 @@ type S3 struct {
 	// verifiesCRC32C is set by Check, and cleared by a response without the expected CRC-32C.
 	verifiesCRC32C  atomic.Bool
 	hasFailedUpload atomic.Bool
+	hasIdleTimeout  bool
 }
 
 // NewS3 returns a client. It sends no request.
@@ -84,6 +88,19 @@ func NewS3(config S3Config) (*S3, error) {
 			config.Endpoint,
 		)
 	}
+	transport := &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           config.Dial,
+		TLSClientConfig:       config.TLS,
+		TLSHandshakeTimeout:   responseTimeout,
+		ResponseHeaderTimeout: responseTimeout,
+		MaxIdleConnsPerHost:   64,
+		IdleConnTimeout:       15 * time.Second,
+		DisableCompression:    true,
+	}
+	if config.IdleTimeout > 0 {
+		setIdleTimeout(transport, config.IdleTimeout)
+	}
 	options := s3.Options{
 		Region:      config.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, config.SessionToken),
@@ -93,16 +110,10 @@ func NewS3(config S3Config) (*S3, error) {
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		// Expect: 100-continue would add a round trip to each large PUT.
 		ContinueHeaderThresholdBytes: -1,
-		HTTPClient: &http.Client{CheckRedirect: refuseRedirect, Transport: retryAfterTransport{&http.Transport{
-			Proxy:                 http.ProxyFromEnvironment,
-			DialContext:           config.Dial,
-			TLSClientConfig:       config.TLS,
-			TLSHandshakeTimeout:   responseTimeout,
-			ResponseHeaderTimeout: responseTimeout,
-			MaxIdleConnsPerHost:   64,
-			IdleConnTimeout:       15 * time.Second,
-			DisableCompression:    true,
-		}}},
+		HTTPClient: &http.Client{
+			CheckRedirect: refuseRedirect,
+			Transport:     retryAfterTransport{transport},
+		},
 	}
 	if config.Endpoint == "" {
 		options.Region = cmp.Or(options.Region, os.Getenv("AWS_REGION"))
@@ -121,7 +132,7 @@ func NewS3(config S3Config) (*S3, error) {
 		}
 		options.Credentials = defaults.Credentials
 	}
-	return &S3{client: s3.New(options), bucket: aws.String(config.Bucket)}, nil
+	return &S3{client: s3.New(options), bucket: aws.String(config.Bucket), hasIdleTimeout: config.IdleTimeout > 0}, nil
 }
 
 // refuseRedirect overrides net/http, which follows status 301, 302 or 303 with a GET. The status 200 of
@@ -178,13 +189,17 @@ func getHTTPStatus(err error) int {
 	return 0
 }
 
+func getTransferTimeout(byteCount int) time.Duration {
+	return responseTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
 func withTransferTimeout(ctx context.Context, byteCount int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, responseTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+	return context.WithTimeout(ctx, getTransferTimeout(byteCount))
 }
 
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
-	ctx, cancel := context.WithTimeout(ctx, wholeGetTimeout)
+	ctx, cancel := s.limitTransfer(ctx, wholeGetTimeout)
 	defer cancel()
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key})
 	if err != nil {
@@ -204,7 +219,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	ctx, cancel := withTransferTimeout(ctx, len(buffer))
+	ctx, cancel := s.limitTransfer(ctx, getTransferTimeout(len(buffer)))
 	defer cancel()
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: s.bucket, Key: &key, Range: &byteRange})
@@ -258,7 +273,7 @@ func (s *S3) putObject(
 	if options.Pacer != nil {
 		ctx, input.Body, cancel = newPacedBody(ctx, options.Pacer, data)
 	} else if !options.Parallel {
-		ctx, cancel = withTransferTimeout(ctx, len(data))
+		ctx, cancel = s.limitTransfer(ctx, getTransferTimeout(len(data)))
 	}
 	defer cancel()
 	return s.client.PutObject(ctx, input, sums.signPayload)
