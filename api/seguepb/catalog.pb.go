@@ -809,6 +809,83 @@ func (x *RowRemoval) GetClockUnixMs() int64 {
 	return 0
 }
 
+// The parts of a snapshot's CollectionRecord that remove rows.
+type SnapshotRemovals struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CreatedUnixMs   int64                  `protobuf:"varint,1,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	Partitions      []*Partition           `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	LastPartitionId uint64                 `protobuf:"varint,3,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
+	TtlSeconds      int64                  `protobuf:"varint,4,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	RowRemoval      *RowRemoval            `protobuf:"bytes,5,opt,name=row_removal,json=rowRemoval,proto3" json:"row_removal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SnapshotRemovals) Reset() {
+	*x = SnapshotRemovals{}
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRemovals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRemovals) ProtoMessage() {}
+
+func (x *SnapshotRemovals) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRemovals.ProtoReflect.Descriptor instead.
+func (*SnapshotRemovals) Descriptor() ([]byte, []int) {
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotRemovals) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *SnapshotRemovals) GetPartitions() []*Partition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *SnapshotRemovals) GetLastPartitionId() uint64 {
+	if x != nil {
+		return x.LastPartitionId
+	}
+	return 0
+}
+
+func (x *SnapshotRemovals) GetTtlSeconds() int64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+func (x *SnapshotRemovals) GetRowRemoval() *RowRemoval {
+	if x != nil {
+		return x.RowRemoval
+	}
+	return nil
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the collection and never reused.
@@ -821,7 +898,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +910,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[9]
+	mi := &file_seguepb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +923,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -886,7 +963,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +975,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[10]
+	mi := &file_seguepb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +988,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileReference) GetKey() string {
@@ -969,7 +1046,7 @@ type CodebookReference struct {
 
 func (x *CodebookReference) Reset() {
 	*x = CodebookReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1058,7 @@ func (x *CodebookReference) String() string {
 func (*CodebookReference) ProtoMessage() {}
 
 func (x *CodebookReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[11]
+	mi := &file_seguepb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1071,7 @@ func (x *CodebookReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookReference.ProtoReflect.Descriptor instead.
 func (*CodebookReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CodebookReference) GetId() uint64 {
@@ -1069,7 +1146,7 @@ type IndexReference struct {
 
 func (x *IndexReference) Reset() {
 	*x = IndexReference{}
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1158,7 @@ func (x *IndexReference) String() string {
 func (*IndexReference) ProtoMessage() {}
 
 func (x *IndexReference) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[12]
+	mi := &file_seguepb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1171,7 @@ func (x *IndexReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReference.ProtoReflect.Descriptor instead.
 func (*IndexReference) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexReference) GetFieldId() uint32 {
@@ -1166,7 +1243,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1255,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[13]
+	mi := &file_seguepb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1268,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Segment) GetId() string {
@@ -1276,7 +1353,7 @@ type TombstoneFile struct {
 
 func (x *TombstoneFile) Reset() {
 	*x = TombstoneFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1365,7 @@ func (x *TombstoneFile) String() string {
 func (*TombstoneFile) ProtoMessage() {}
 
 func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[14]
+	mi := &file_seguepb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1378,7 @@ func (x *TombstoneFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneFile.ProtoReflect.Descriptor instead.
 func (*TombstoneFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TombstoneFile) GetFile() *FileReference {
@@ -1337,7 +1414,7 @@ type ShardContents struct {
 
 func (x *ShardContents) Reset() {
 	*x = ShardContents{}
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1426,7 @@ func (x *ShardContents) String() string {
 func (*ShardContents) ProtoMessage() {}
 
 func (x *ShardContents) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[15]
+	mi := &file_seguepb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1439,7 @@ func (x *ShardContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardContents.ProtoReflect.Descriptor instead.
 func (*ShardContents) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardContents) GetSegments() []*Segment {
@@ -1398,7 +1475,7 @@ type RetiredFile struct {
 
 func (x *RetiredFile) Reset() {
 	*x = RetiredFile{}
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1487,7 @@ func (x *RetiredFile) String() string {
 func (*RetiredFile) ProtoMessage() {}
 
 func (x *RetiredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[16]
+	mi := &file_seguepb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1500,7 @@ func (x *RetiredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredFile.ProtoReflect.Descriptor instead.
 func (*RetiredFile) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetiredFile) GetKey() string {
@@ -1459,14 +1536,17 @@ type Manifest struct {
 	// Rows of every flush so far, which measures turnover. A split divides it between the children.
 	FlushedRowCount uint64 `protobuf:"varint,20,opt,name=flushed_row_count,json=flushedRowCount,proto3" json:"flushed_row_count,omitempty"`
 	// Set with sealed, since the collection's record then loses the shard. Earlier releases keep it, and do not set it.
-	SealedShard   *Shard `protobuf:"bytes,30,opt,name=sealed_shard,json=sealedShard,proto3" json:"sealed_shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SealedShard *Shard `protobuf:"bytes,30,opt,name=sealed_shard,json=sealedShard,proto3" json:"sealed_shard,omitempty"`
+	// By snapshot ID, in the last manifest that a creation swaps. A repair that finds no entry in the directory needs it.
+	// Releases up to 0.6.0 keep it, and neither set nor remove it.
+	SnapshotRemovals map[string]*SnapshotRemovals `protobuf:"bytes,31,rep,name=snapshot_removals,json=snapshotRemovals,proto3" json:"snapshot_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1558,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[17]
+	mi := &file_seguepb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1571,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Manifest) GetHeader() *RecordHeader {
@@ -1543,6 +1623,13 @@ func (x *Manifest) GetSealedShard() *Shard {
 	return nil
 }
 
+func (x *Manifest) GetSnapshotRemovals() map[string]*SnapshotRemovals {
+	if x != nil {
+		return x.SnapshotRemovals
+	}
+	return nil
+}
+
 type Snapshot struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1558,7 +1645,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1657,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[18]
+	mi := &file_seguepb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1670,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1639,7 +1726,7 @@ type NameHistory struct {
 
 func (x *NameHistory) Reset() {
 	*x = NameHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1738,7 @@ func (x *NameHistory) String() string {
 func (*NameHistory) ProtoMessage() {}
 
 func (x *NameHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[19]
+	mi := &file_seguepb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1751,7 @@ func (x *NameHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameHistory.ProtoReflect.Descriptor instead.
 func (*NameHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NameHistory) GetHeader() *RecordHeader {
@@ -1693,7 +1780,7 @@ type NameRelease struct {
 
 func (x *NameRelease) Reset() {
 	*x = NameRelease{}
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1792,7 @@ func (x *NameRelease) String() string {
 func (*NameRelease) ProtoMessage() {}
 
 func (x *NameRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[20]
+	mi := &file_seguepb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1805,7 @@ func (x *NameRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRelease.ProtoReflect.Descriptor instead.
 func (*NameRelease) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NameRelease) GetName() string {
@@ -1746,7 +1833,7 @@ type CallHistory struct {
 
 func (x *CallHistory) Reset() {
 	*x = CallHistory{}
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1845,7 @@ func (x *CallHistory) String() string {
 func (*CallHistory) ProtoMessage() {}
 
 func (x *CallHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[21]
+	mi := &file_seguepb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1858,7 @@ func (x *CallHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallHistory.ProtoReflect.Descriptor instead.
 func (*CallHistory) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CallHistory) GetHeader() *RecordHeader {
@@ -1802,7 +1889,7 @@ type AccessRecord struct {
 
 func (x *AccessRecord) Reset() {
 	*x = AccessRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1901,7 @@ func (x *AccessRecord) String() string {
 func (*AccessRecord) ProtoMessage() {}
 
 func (x *AccessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[22]
+	mi := &file_seguepb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1914,7 @@ func (x *AccessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRecord.ProtoReflect.Descriptor instead.
 func (*AccessRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccessRecord) GetHeader() *RecordHeader {
@@ -1874,7 +1961,7 @@ type AccessCall struct {
 
 func (x *AccessCall) Reset() {
 	*x = AccessCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1973,7 @@ func (x *AccessCall) String() string {
 func (*AccessCall) ProtoMessage() {}
 
 func (x *AccessCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[23]
+	mi := &file_seguepb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1986,7 @@ func (x *AccessCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessCall.ProtoReflect.Descriptor instead.
 func (*AccessCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccessCall) GetId() uint64 {
@@ -1941,7 +2028,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2040,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[24]
+	mi := &file_seguepb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2053,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *User) GetPasswordHash() []byte {
@@ -1992,7 +2079,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2091,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[25]
+	mi := &file_seguepb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2104,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Role) GetGrants() []*Grant {
@@ -2041,7 +2128,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2140,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[26]
+	mi := &file_seguepb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2153,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Grant) GetPrivilege() string {
@@ -2109,7 +2196,7 @@ type RecordedCall struct {
 
 func (x *RecordedCall) Reset() {
 	*x = RecordedCall{}
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2208,7 @@ func (x *RecordedCall) String() string {
 func (*RecordedCall) ProtoMessage() {}
 
 func (x *RecordedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[27]
+	mi := &file_seguepb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2221,7 @@ func (x *RecordedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCall.ProtoReflect.Descriptor instead.
 func (*RecordedCall) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordedCall) GetId() uint64 {
@@ -2191,7 +2278,7 @@ type LogOwners struct {
 
 func (x *LogOwners) Reset() {
 	*x = LogOwners{}
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2290,7 @@ func (x *LogOwners) String() string {
 func (*LogOwners) ProtoMessage() {}
 
 func (x *LogOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[28]
+	mi := &file_seguepb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2303,7 @@ func (x *LogOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwners.ProtoReflect.Descriptor instead.
 func (*LogOwners) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogOwners) GetHeader() *RecordHeader {
@@ -2244,7 +2331,7 @@ type LogOwner struct {
 
 func (x *LogOwner) Reset() {
 	*x = LogOwner{}
-	mi := &file_seguepb_catalog_proto_msgTypes[29]
+	mi := &file_seguepb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2343,7 @@ func (x *LogOwner) String() string {
 func (*LogOwner) ProtoMessage() {}
 
 func (x *LogOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[29]
+	mi := &file_seguepb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2356,7 @@ func (x *LogOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOwner.ProtoReflect.Descriptor instead.
 func (*LogOwner) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogOwner) GetNodeId() string {
@@ -2297,7 +2384,7 @@ type CounterRecord struct {
 
 func (x *CounterRecord) Reset() {
 	*x = CounterRecord{}
-	mi := &file_seguepb_catalog_proto_msgTypes[30]
+	mi := &file_seguepb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2396,7 @@ func (x *CounterRecord) String() string {
 func (*CounterRecord) ProtoMessage() {}
 
 func (x *CounterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_catalog_proto_msgTypes[30]
+	mi := &file_seguepb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2409,7 @@ func (x *CounterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterRecord.ProtoReflect.Descriptor instead.
 func (*CounterRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CounterRecord) GetHeader() *RecordHeader {
@@ -2431,7 +2518,17 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"RowRemoval\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x0ecutoff_unix_ms\x18\x02 \x01(\x03R\fcutoffUnixMs\x12\"\n" +
-	"\rclock_unix_ms\x18\x03 \x01(\x03R\vclockUnixMs\"Q\n" +
+	"\rclock_unix_ms\x18\x03 \x01(\x03R\vclockUnixMs\"\xed\x01\n" +
+	"\x10SnapshotRemovals\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x01 \x01(\x03R\rcreatedUnixMs\x120\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\v2\x10.segue.PartitionR\n" +
+	"partitions\x12*\n" +
+	"\x11last_partition_id\x18\x03 \x01(\x04R\x0flastPartitionId\x12\x1f\n" +
+	"\vttl_seconds\x18\x04 \x01(\x03R\n" +
+	"ttlSeconds\x122\n" +
+	"\vrow_removal\x18\x05 \x01(\v2\x11.segue.RowRemovalR\n" +
+	"rowRemoval\"Q\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\x12\x10\n" +
@@ -2486,7 +2583,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa9\x03\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xdb\x04\n" +
 	"\bManifest\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x120\n" +
 	"\bcontents\x18\x02 \x01(\v2\x14.segue.ShardContentsR\bcontents\x12<\n" +
@@ -2494,10 +2591,14 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\rretired_files\x18\x04 \x03(\v2\x12.segue.RetiredFileR\fretiredFiles\x12\x16\n" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12*\n" +
 	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x12/\n" +
-	"\fsealed_shard\x18\x1e \x01(\v2\f.segue.ShardR\vsealedShard\x1aR\n" +
+	"\fsealed_shard\x18\x1e \x01(\v2\f.segue.ShardR\vsealedShard\x12R\n" +
+	"\x11snapshot_removals\x18\x1f \x03(\v2%.segue.Manifest.SnapshotRemovalsEntryR\x10snapshotRemovals\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\x1a\\\n" +
+	"\x15SnapshotRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.segue.SnapshotRemovalsR\x05value:\x028\x01\"\xdf\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x0fcollection_name\x18\x02 \x01(\tR\x0ecollectionName\x127\n" +
@@ -2589,7 +2690,7 @@ func file_seguepb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_seguepb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_seguepb_catalog_proto_goTypes = []any{
 	(GateState)(0),            // 0: segue.GateState
 	(*RecordHeader)(nil),      // 1: segue.RecordHeader
@@ -2601,42 +2702,45 @@ var file_seguepb_catalog_proto_goTypes = []any{
 	(*Database)(nil),          // 7: segue.Database
 	(*CollectionRecord)(nil),  // 8: segue.CollectionRecord
 	(*RowRemoval)(nil),        // 9: segue.RowRemoval
-	(*Shard)(nil),             // 10: segue.Shard
-	(*FileReference)(nil),     // 11: segue.FileReference
-	(*CodebookReference)(nil), // 12: segue.CodebookReference
-	(*IndexReference)(nil),    // 13: segue.IndexReference
-	(*Segment)(nil),           // 14: segue.Segment
-	(*TombstoneFile)(nil),     // 15: segue.TombstoneFile
-	(*ShardContents)(nil),     // 16: segue.ShardContents
-	(*RetiredFile)(nil),       // 17: segue.RetiredFile
-	(*Manifest)(nil),          // 18: segue.Manifest
-	(*Snapshot)(nil),          // 19: segue.Snapshot
-	(*NameHistory)(nil),       // 20: segue.NameHistory
-	(*NameRelease)(nil),       // 21: segue.NameRelease
-	(*CallHistory)(nil),       // 22: segue.CallHistory
-	(*AccessRecord)(nil),      // 23: segue.AccessRecord
-	(*AccessCall)(nil),        // 24: segue.AccessCall
-	(*User)(nil),              // 25: segue.User
-	(*Role)(nil),              // 26: segue.Role
-	(*Grant)(nil),             // 27: segue.Grant
-	(*RecordedCall)(nil),      // 28: segue.RecordedCall
-	(*LogOwners)(nil),         // 29: segue.LogOwners
-	(*LogOwner)(nil),          // 30: segue.LogOwner
-	(*CounterRecord)(nil),     // 31: segue.CounterRecord
-	nil,                       // 32: segue.Directory.CollectionsEntry
-	nil,                       // 33: segue.Directory.AliasesEntry
-	nil,                       // 34: segue.Directory.SnapshotsEntry
-	nil,                       // 35: segue.Directory.SchemaEpochsEntry
-	nil,                       // 36: segue.Directory.DatabasesEntry
-	nil,                       // 37: segue.Database.PropertiesEntry
-	nil,                       // 38: segue.CollectionRecord.AttributesEntry
-	nil,                       // 39: segue.Manifest.SnapshotsEntry
-	nil,                       // 40: segue.AccessRecord.UsersEntry
-	nil,                       // 41: segue.AccessRecord.RolesEntry
-	nil,                       // 42: segue.LogOwners.OwnersEntry
-	(*Schema)(nil),            // 43: segue.Schema
-	(*HashRange)(nil),         // 44: segue.HashRange
-	(Metric)(0),               // 45: segue.Metric
+	(*SnapshotRemovals)(nil),  // 10: segue.SnapshotRemovals
+	(*Shard)(nil),             // 11: segue.Shard
+	(*FileReference)(nil),     // 12: segue.FileReference
+	(*CodebookReference)(nil), // 13: segue.CodebookReference
+	(*IndexReference)(nil),    // 14: segue.IndexReference
+	(*Segment)(nil),           // 15: segue.Segment
+	(*TombstoneFile)(nil),     // 16: segue.TombstoneFile
+	(*ShardContents)(nil),     // 17: segue.ShardContents
+	(*RetiredFile)(nil),       // 18: segue.RetiredFile
+	(*Manifest)(nil),          // 19: segue.Manifest
+	(*Snapshot)(nil),          // 20: segue.Snapshot
+	(*NameHistory)(nil),       // 21: segue.NameHistory
+	(*NameRelease)(nil),       // 22: segue.NameRelease
+	(*CallHistory)(nil),       // 23: segue.CallHistory
+	(*AccessRecord)(nil),      // 24: segue.AccessRecord
+	(*AccessCall)(nil),        // 25: segue.AccessCall
+	(*User)(nil),              // 26: segue.User
+	(*Role)(nil),              // 27: segue.Role
+	(*Grant)(nil),             // 28: segue.Grant
+	(*RecordedCall)(nil),      // 29: segue.RecordedCall
+	(*LogOwners)(nil),         // 30: segue.LogOwners
+	(*LogOwner)(nil),          // 31: segue.LogOwner
+	(*CounterRecord)(nil),     // 32: segue.CounterRecord
+	nil,                       // 33: segue.Directory.CollectionsEntry
+	nil,                       // 34: segue.Directory.AliasesEntry
+	nil,                       // 35: segue.Directory.SnapshotsEntry
+	nil,                       // 36: segue.Directory.SchemaEpochsEntry
+	nil,                       // 37: segue.Directory.DatabasesEntry
+	nil,                       // 38: segue.Database.PropertiesEntry
+	nil,                       // 39: segue.CollectionRecord.AttributesEntry
+	nil,                       // 40: segue.Manifest.SnapshotsEntry
+	nil,                       // 41: segue.Manifest.SnapshotRemovalsEntry
+	nil,                       // 42: segue.AccessRecord.UsersEntry
+	nil,                       // 43: segue.AccessRecord.RolesEntry
+	nil,                       // 44: segue.LogOwners.OwnersEntry
+	(*Schema)(nil),            // 45: segue.Schema
+	(*Partition)(nil),         // 46: segue.Partition
+	(*HashRange)(nil),         // 47: segue.HashRange
+	(Metric)(0),               // 48: segue.Metric
 }
 var file_seguepb_catalog_proto_depIdxs = []int32{
 	0,  // 0: segue.Gate.state:type_name -> segue.GateState
@@ -2645,58 +2749,62 @@ var file_seguepb_catalog_proto_depIdxs = []int32{
 	5,  // 3: segue.ClusterRecord.etcd_claim:type_name -> segue.EtcdClaim
 	4,  // 4: segue.ClusterRecord.conversion_order:type_name -> segue.ConversionOrder
 	1,  // 5: segue.Directory.header:type_name -> segue.RecordHeader
-	32, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
-	33, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
-	34, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
-	35, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
-	36, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
-	37, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
+	33, // 6: segue.Directory.collections:type_name -> segue.Directory.CollectionsEntry
+	34, // 7: segue.Directory.aliases:type_name -> segue.Directory.AliasesEntry
+	35, // 8: segue.Directory.snapshots:type_name -> segue.Directory.SnapshotsEntry
+	36, // 9: segue.Directory.schema_epochs:type_name -> segue.Directory.SchemaEpochsEntry
+	37, // 10: segue.Directory.databases:type_name -> segue.Directory.DatabasesEntry
+	38, // 11: segue.Database.properties:type_name -> segue.Database.PropertiesEntry
 	1,  // 12: segue.CollectionRecord.header:type_name -> segue.RecordHeader
-	43, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
-	10, // 14: segue.CollectionRecord.shards:type_name -> segue.Shard
-	12, // 15: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
-	38, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
+	45, // 13: segue.CollectionRecord.schema:type_name -> segue.Schema
+	11, // 14: segue.CollectionRecord.shards:type_name -> segue.Shard
+	13, // 15: segue.CollectionRecord.codebooks:type_name -> segue.CodebookReference
+	39, // 16: segue.CollectionRecord.attributes:type_name -> segue.CollectionRecord.AttributesEntry
 	9,  // 17: segue.CollectionRecord.row_removal:type_name -> segue.RowRemoval
-	44, // 18: segue.Shard.range:type_name -> segue.HashRange
-	45, // 19: segue.CodebookReference.metric:type_name -> segue.Metric
-	11, // 20: segue.CodebookReference.file:type_name -> segue.FileReference
-	11, // 21: segue.IndexReference.file:type_name -> segue.FileReference
-	11, // 22: segue.Segment.files:type_name -> segue.FileReference
-	13, // 23: segue.Segment.indexes:type_name -> segue.IndexReference
-	44, // 24: segue.Segment.range:type_name -> segue.HashRange
-	11, // 25: segue.TombstoneFile.file:type_name -> segue.FileReference
-	14, // 26: segue.ShardContents.segments:type_name -> segue.Segment
-	15, // 27: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
-	1,  // 28: segue.Manifest.header:type_name -> segue.RecordHeader
-	16, // 29: segue.Manifest.contents:type_name -> segue.ShardContents
-	39, // 30: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
-	17, // 31: segue.Manifest.retired_files:type_name -> segue.RetiredFile
-	10, // 32: segue.Manifest.sealed_shard:type_name -> segue.Shard
-	8,  // 33: segue.Snapshot.collection:type_name -> segue.CollectionRecord
-	1,  // 34: segue.NameHistory.header:type_name -> segue.RecordHeader
-	21, // 35: segue.NameHistory.releases:type_name -> segue.NameRelease
-	8,  // 36: segue.NameRelease.collection:type_name -> segue.CollectionRecord
-	1,  // 37: segue.CallHistory.header:type_name -> segue.RecordHeader
-	28, // 38: segue.CallHistory.calls:type_name -> segue.RecordedCall
-	1,  // 39: segue.AccessRecord.header:type_name -> segue.RecordHeader
-	40, // 40: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
-	41, // 41: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
-	24, // 42: segue.AccessRecord.recent_calls:type_name -> segue.AccessCall
-	27, // 43: segue.Role.grants:type_name -> segue.Grant
-	1,  // 44: segue.LogOwners.header:type_name -> segue.RecordHeader
-	42, // 45: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
-	1,  // 46: segue.CounterRecord.header:type_name -> segue.RecordHeader
-	19, // 47: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
-	7,  // 48: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
-	16, // 49: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
-	25, // 50: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
-	26, // 51: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
-	30, // 52: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	46, // 18: segue.SnapshotRemovals.partitions:type_name -> segue.Partition
+	9,  // 19: segue.SnapshotRemovals.row_removal:type_name -> segue.RowRemoval
+	47, // 20: segue.Shard.range:type_name -> segue.HashRange
+	48, // 21: segue.CodebookReference.metric:type_name -> segue.Metric
+	12, // 22: segue.CodebookReference.file:type_name -> segue.FileReference
+	12, // 23: segue.IndexReference.file:type_name -> segue.FileReference
+	12, // 24: segue.Segment.files:type_name -> segue.FileReference
+	14, // 25: segue.Segment.indexes:type_name -> segue.IndexReference
+	47, // 26: segue.Segment.range:type_name -> segue.HashRange
+	12, // 27: segue.TombstoneFile.file:type_name -> segue.FileReference
+	15, // 28: segue.ShardContents.segments:type_name -> segue.Segment
+	16, // 29: segue.ShardContents.tombstone_files:type_name -> segue.TombstoneFile
+	1,  // 30: segue.Manifest.header:type_name -> segue.RecordHeader
+	17, // 31: segue.Manifest.contents:type_name -> segue.ShardContents
+	40, // 32: segue.Manifest.snapshots:type_name -> segue.Manifest.SnapshotsEntry
+	18, // 33: segue.Manifest.retired_files:type_name -> segue.RetiredFile
+	11, // 34: segue.Manifest.sealed_shard:type_name -> segue.Shard
+	41, // 35: segue.Manifest.snapshot_removals:type_name -> segue.Manifest.SnapshotRemovalsEntry
+	8,  // 36: segue.Snapshot.collection:type_name -> segue.CollectionRecord
+	1,  // 37: segue.NameHistory.header:type_name -> segue.RecordHeader
+	22, // 38: segue.NameHistory.releases:type_name -> segue.NameRelease
+	8,  // 39: segue.NameRelease.collection:type_name -> segue.CollectionRecord
+	1,  // 40: segue.CallHistory.header:type_name -> segue.RecordHeader
+	29, // 41: segue.CallHistory.calls:type_name -> segue.RecordedCall
+	1,  // 42: segue.AccessRecord.header:type_name -> segue.RecordHeader
+	42, // 43: segue.AccessRecord.users:type_name -> segue.AccessRecord.UsersEntry
+	43, // 44: segue.AccessRecord.roles:type_name -> segue.AccessRecord.RolesEntry
+	25, // 45: segue.AccessRecord.recent_calls:type_name -> segue.AccessCall
+	28, // 46: segue.Role.grants:type_name -> segue.Grant
+	1,  // 47: segue.LogOwners.header:type_name -> segue.RecordHeader
+	44, // 48: segue.LogOwners.owners:type_name -> segue.LogOwners.OwnersEntry
+	1,  // 49: segue.CounterRecord.header:type_name -> segue.RecordHeader
+	20, // 50: segue.Directory.SnapshotsEntry.value:type_name -> segue.Snapshot
+	7,  // 51: segue.Directory.DatabasesEntry.value:type_name -> segue.Database
+	17, // 52: segue.Manifest.SnapshotsEntry.value:type_name -> segue.ShardContents
+	10, // 53: segue.Manifest.SnapshotRemovalsEntry.value:type_name -> segue.SnapshotRemovals
+	26, // 54: segue.AccessRecord.UsersEntry.value:type_name -> segue.User
+	27, // 55: segue.AccessRecord.RolesEntry.value:type_name -> segue.Role
+	31, // 56: segue.LogOwners.OwnersEntry.value:type_name -> segue.LogOwner
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_catalog_proto_init() }
@@ -2711,7 +2819,7 @@ func file_seguepb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_catalog_proto_rawDesc), len(file_seguepb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

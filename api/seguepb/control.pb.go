@@ -129,6 +129,254 @@ func (DatabaseChange) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
 }
 
+type ClockRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// That of the response from which origin_unix_ms was computed, or 0.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The time by the caller's wall clock at which ClockResponse.monotonic_ms was 0.
+	OriginUnixMs  int64 `protobuf:"varint,3,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockRequest) Reset() {
+	*x = ClockRequest{}
+	mi := &file_seguepb_control_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRequest) ProtoMessage() {}
+
+func (x *ClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
+func (*ClockRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ClockRequest) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *ClockRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ClockRequest) GetOriginUnixMs() int64 {
+	if x != nil {
+		return x.OriginUnixMs
+	}
+	return 0
+}
+
+type ClockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The leader's monotonic clock.
+	MonotonicMs int64        `protobuf:"varint,2,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
+	Time        *ClusterTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The leader still lacks the readings of some nodes, so a node that has a cluster time keeps it.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockResponse) Reset() {
+	*x = ClockResponse{}
+	mi := &file_seguepb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockResponse) ProtoMessage() {}
+
+func (x *ClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
+func (*ClockResponse) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetMonotonicMs() int64 {
+	if x != nil {
+		return x.MonotonicMs
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetTime() *ClusterTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ClockResponse) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+// The time by which rows expire. The leader also stores it in etcd.
+type ClusterTime struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The oldest first.
+	Gaps          []*ClockGap `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterTime) Reset() {
+	*x = ClusterTime{}
+	mi := &file_seguepb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterTime) ProtoMessage() {}
+
+func (x *ClusterTime) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterTime.ProtoReflect.Descriptor instead.
+func (*ClusterTime) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClusterTime) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetGaps() []*ClockGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// A step of the cluster time that no monotonic clock has measured, so that it may not have elapsed.
+type ClockGap struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EndUnixMs  int64                  `protobuf:"varint,1,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	DurationMs int64                  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// No coordinator ran, so the step is plausible.
+	IsOutage      bool `protobuf:"varint,3,opt,name=is_outage,json=isOutage,proto3" json:"is_outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockGap) Reset() {
+	*x = ClockGap{}
+	mi := &file_seguepb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockGap) ProtoMessage() {}
+
+func (x *ClockGap) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
+func (*ClockGap) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockGap) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
+	}
+	return 0
+}
+
+func (x *ClockGap) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *ClockGap) GetIsOutage() bool {
+	if x != nil {
+		return x.IsOutage
+	}
+	return false
+}
+
 type VersionRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Min           uint32                 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
@@ -139,7 +387,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_seguepb_control_proto_msgTypes[0]
+	mi := &file_seguepb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +399,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[0]
+	mi := &file_seguepb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +412,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionRange) GetMin() uint32 {
@@ -211,7 +459,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_seguepb_control_proto_msgTypes[1]
+	mi := &file_seguepb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +471,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[1]
+	mi := &file_seguepb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +484,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeRegistration) GetId() string {
@@ -396,7 +644,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_seguepb_control_proto_msgTypes[2]
+	mi := &file_seguepb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +656,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[2]
+	mi := &file_seguepb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +669,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeReport) GetRegistration() *NodeRegistration {
@@ -641,7 +889,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_seguepb_control_proto_msgTypes[3]
+	mi := &file_seguepb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +901,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[3]
+	mi := &file_seguepb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +914,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestCounts) GetTotalCount() uint64 {
@@ -718,7 +966,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seguepb_control_proto_msgTypes[4]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +978,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[4]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +991,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaReport) GetCollectionId() uint64 {
@@ -870,7 +1118,7 @@ type NodeDirective struct {
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[5]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1130,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[5]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1143,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1039,7 +1287,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1299,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1312,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1132,7 +1380,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1392,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1405,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1182,7 +1430,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1442,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1455,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1261,7 +1509,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1521,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1534,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -1348,14 +1596,16 @@ type CollectionRoute struct {
 	// Set only within a proxy: the alias by which a client has named the collection.
 	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
 	// Set only within a proxy: the database whose name starts name, or empty for "default".
-	Database      string `protobuf:"bytes,35,opt,name=database,proto3" json:"database,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Database string `protobuf:"bytes,35,opt,name=database,proto3" json:"database,omitempty"`
+	// Set only within a proxy: the cluster time at the origin of its monotonic clock, or 0 to use its wall clock.
+	ClockOriginUnixMs int64 `protobuf:"varint,40,opt,name=clock_origin_unix_ms,json=clockOriginUnixMs,proto3" json:"clock_origin_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1617,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1630,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -1446,6 +1696,13 @@ func (x *CollectionRoute) GetDatabase() string {
 	return ""
 }
 
+func (x *CollectionRoute) GetClockOriginUnixMs() int64 {
+	if x != nil {
+		return x.ClockOriginUnixMs
+	}
+	return 0
+}
+
 type ShardRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Query nodes that serve the shard and hold no drain permit. Without any, those that serve it and are not stopping.
@@ -1458,7 +1715,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1727,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1740,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -1510,7 +1767,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1779,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1792,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -1560,7 +1817,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1829,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1842,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 type CreateCollectionRequest struct {
@@ -1603,7 +1860,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1872,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1885,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -1692,7 +1949,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1961,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1974,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -1771,7 +2028,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +2040,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +2053,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -1821,7 +2078,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2090,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2103,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -1889,7 +2146,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2158,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2171,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -1955,7 +2212,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2224,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2237,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2000,7 +2257,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2269,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2282,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2043,7 +2300,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2312,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2325,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 type CollectionRequest struct {
@@ -2080,7 +2337,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2349,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2362,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2128,7 +2385,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2397,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2410,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2199,7 +2456,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2468,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2481,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2301,7 +2558,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2570,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2583,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2375,7 +2632,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2644,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2657,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2425,7 +2682,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2694,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2707,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -2494,7 +2751,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2763,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2776,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2556,7 +2813,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2825,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2838,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2616,7 +2873,24 @@ var File_seguepb_control_proto protoreflect.FileDescriptor
 
 const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\x1a\x14seguepb/recall.proto\"2\n" +
+	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\x1a\x14seguepb/recall.proto\"c\n" +
+	"\fClockRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
+	"\x0eorigin_unix_ms\x18\x03 \x01(\x03R\foriginUnixMs\"\x97\x01\n" +
+	"\rClockResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fmonotonic_ms\x18\x02 \x01(\x03R\vmonotonicMs\x12&\n" +
+	"\x04time\x18\x03 \x01(\v2\x12.segue.ClusterTimeR\x04time\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"K\n" +
+	"\vClusterTime\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12#\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x0f.segue.ClockGapR\x04gaps\"h\n" +
+	"\bClockGap\x12\x1e\n" +
+	"\vend_unix_ms\x18\x01 \x01(\x03R\tendUnixMs\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x03R\n" +
+	"durationMs\x12\x1b\n" +
+	"\tis_outage\x18\x03 \x01(\bR\bisOutage\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\xc0\x05\n" +
@@ -2769,7 +3043,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x0eDatabasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xf7\x02\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -2783,7 +3057,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"overloaded\x18\x19 \x01(\bR\n" +
 	"overloaded\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x1a\n" +
-	"\bdatabase\x18# \x01(\tR\bdatabase\"Y\n" +
+	"\bdatabase\x18# \x01(\tR\bdatabase\x12/\n" +
+	"\x14clock_origin_unix_ms\x18( \x01(\x03R\x11clockOriginUnixMs\"Y\n" +
 	"\n" +
 	"ShardRoute\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12-\n" +
@@ -2908,7 +3183,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0eDatabaseChange\x12\x19\n" +
 	"\x15DATABASE_CHANGE_ALTER\x10\x00\x12\x1a\n" +
 	"\x16DATABASE_CHANGE_CREATE\x10\x01\x12\x18\n" +
-	"\x14DATABASE_CHANGE_DROP\x10\x022\xf3\x05\n" +
+	"\x14DATABASE_CHANGE_DROP\x10\x022\xaf\x06\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
@@ -2920,7 +3195,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fConfirmDelivery\x12\x15.segue.DeliveryNotice\x1a\x1b.segue.DeliveryConfirmation\x12C\n" +
 	"\x0fFlushCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12E\n" +
 	"\x11CompactCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12F\n" +
-	"\x12GetCollectionState\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionStateB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\x12GetCollectionState\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12:\n" +
+	"\rExchangeClock\x12\x13.segue.ClockRequest\x1a\x14.segue.ClockResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_control_proto_rawDescOnce sync.Once
@@ -2935,149 +3211,157 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
-	(*VersionRange)(nil),            // 2: segue.VersionRange
-	(*NodeRegistration)(nil),        // 3: segue.NodeRegistration
-	(*NodeReport)(nil),              // 4: segue.NodeReport
-	(*RequestCounts)(nil),           // 5: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 6: segue.ReplicaReport
-	(*NodeDirective)(nil),           // 7: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 8: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 9: segue.FilterUses
-	(*FilterUse)(nil),               // 10: segue.FilterUse
-	(*Routing)(nil),                 // 11: segue.Routing
-	(*CollectionRoute)(nil),         // 12: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 13: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 14: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 15: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 16: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 17: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 18: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 19: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 20: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 21: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 22: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 23: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 24: segue.CollectionRequest
-	(*CollectionState)(nil),         // 25: segue.CollectionState
-	(*Assignment)(nil),              // 26: segue.Assignment
-	(*BucketProgress)(nil),          // 27: segue.BucketProgress
-	(*GraceTimes)(nil),              // 28: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 29: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 30: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 31: segue.DrainRecord
-	nil,                             // 32: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 33: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 34: segue.NodeReport.FilterUsesEntry
-	nil,                             // 35: segue.RequestCounts.CallCountsEntry
-	nil,                             // 36: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 37: segue.Routing.AliasesEntry
-	nil,                             // 38: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 39: segue.Routing.DatabasesEntry
-	nil,                             // 40: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 41: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 42: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 43: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 44: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 45: segue.GraceTimes.CollectionsEntry
-	nil,                             // 46: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 47: segue.LogReport
-	(*RecallAudit)(nil),             // 48: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 49: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 50: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 51: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 52: segue.CollectionRecord
-	(*Manifest)(nil),                // 53: segue.Manifest
-	(*PathStep)(nil),                // 54: segue.PathStep
-	(*Schema)(nil),                  // 55: segue.Schema
-	(*SchemaChange)(nil),            // 56: segue.SchemaChange
-	(*Segment)(nil),                 // 57: segue.Segment
-	(*Shard)(nil),                   // 58: segue.Shard
-	(*Database)(nil),                // 59: segue.Database
-	(Metric)(0),                     // 60: segue.Metric
+	(*ClockRequest)(nil),            // 2: segue.ClockRequest
+	(*ClockResponse)(nil),           // 3: segue.ClockResponse
+	(*ClusterTime)(nil),             // 4: segue.ClusterTime
+	(*ClockGap)(nil),                // 5: segue.ClockGap
+	(*VersionRange)(nil),            // 6: segue.VersionRange
+	(*NodeRegistration)(nil),        // 7: segue.NodeRegistration
+	(*NodeReport)(nil),              // 8: segue.NodeReport
+	(*RequestCounts)(nil),           // 9: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 10: segue.ReplicaReport
+	(*NodeDirective)(nil),           // 11: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 12: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 13: segue.FilterUses
+	(*FilterUse)(nil),               // 14: segue.FilterUse
+	(*Routing)(nil),                 // 15: segue.Routing
+	(*CollectionRoute)(nil),         // 16: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 17: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 18: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 19: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 20: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 21: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 22: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 23: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 24: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 25: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 26: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 27: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 28: segue.CollectionRequest
+	(*CollectionState)(nil),         // 29: segue.CollectionState
+	(*Assignment)(nil),              // 30: segue.Assignment
+	(*BucketProgress)(nil),          // 31: segue.BucketProgress
+	(*GraceTimes)(nil),              // 32: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 33: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 34: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 35: segue.DrainRecord
+	nil,                             // 36: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 37: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 38: segue.NodeReport.FilterUsesEntry
+	nil,                             // 39: segue.RequestCounts.CallCountsEntry
+	nil,                             // 40: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 41: segue.Routing.AliasesEntry
+	nil,                             // 42: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 43: segue.Routing.DatabasesEntry
+	nil,                             // 44: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 45: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 46: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 47: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 48: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 49: segue.GraceTimes.CollectionsEntry
+	nil,                             // 50: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 51: segue.LogReport
+	(*RecallAudit)(nil),             // 52: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 53: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 54: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 55: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 56: segue.CollectionRecord
+	(*Manifest)(nil),                // 57: segue.Manifest
+	(*PathStep)(nil),                // 58: segue.PathStep
+	(*Schema)(nil),                  // 59: segue.Schema
+	(*SchemaChange)(nil),            // 60: segue.SchemaChange
+	(*Segment)(nil),                 // 61: segue.Segment
+	(*Shard)(nil),                   // 62: segue.Shard
+	(*Database)(nil),                // 63: segue.Database
+	(Metric)(0),                     // 64: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	32, // 0: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	33, // 1: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
-	3,  // 2: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	6,  // 3: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	47, // 4: segue.NodeReport.logs:type_name -> segue.LogReport
-	34, // 5: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	30, // 6: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	48, // 7: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	49, // 8: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	5,  // 9: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	35, // 10: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	36, // 11: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	50, // 12: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	51, // 13: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	8,  // 14: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	11, // 15: segue.NodeDirective.routing:type_name -> segue.Routing
-	49, // 16: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	52, // 17: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	53, // 18: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	9,  // 19: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	10, // 20: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 21: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	54, // 22: segue.FilterUse.path:type_name -> segue.PathStep
-	12, // 23: segue.Routing.collections:type_name -> segue.CollectionRoute
-	37, // 24: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	38, // 25: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	39, // 26: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	52, // 27: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	13, // 28: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	55, // 29: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	40, // 30: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	41, // 31: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	42, // 32: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	56, // 33: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 34: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	43, // 35: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	57, // 36: segue.CollectionState.segments:type_name -> segue.Segment
-	30, // 37: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	31, // 38: segue.Assignment.drains:type_name -> segue.DrainRecord
-	44, // 39: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	45, // 40: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	46, // 41: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	58, // 42: segue.ShardAssignment.shard:type_name -> segue.Shard
-	3,  // 43: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	2,  // 44: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	2,  // 45: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	9,  // 46: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	5,  // 47: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	59, // 48: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	60, // 49: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	29, // 50: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	4,  // 51: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	14, // 52: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	16, // 53: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	17, // 54: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	18, // 55: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	19, // 56: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	20, // 57: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	22, // 58: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	24, // 59: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	24, // 60: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	24, // 61: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	7,  // 62: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	15, // 63: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	21, // 64: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	21, // 65: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	21, // 66: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	21, // 67: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	21, // 68: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	23, // 69: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	25, // 70: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	25, // 71: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	25, // 72: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	62, // [62:73] is the sub-list for method output_type
-	51, // [51:62] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	4,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
+	5,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
+	36, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	37, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	7,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
+	10, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	51, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	38, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	34, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	52, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	53, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	9,  // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	39, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	40, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	54, // 14: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	55, // 15: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	12, // 16: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	15, // 17: segue.NodeDirective.routing:type_name -> segue.Routing
+	53, // 18: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	56, // 19: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	57, // 20: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	13, // 21: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	14, // 22: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 23: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	58, // 24: segue.FilterUse.path:type_name -> segue.PathStep
+	16, // 25: segue.Routing.collections:type_name -> segue.CollectionRoute
+	41, // 26: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	42, // 27: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	43, // 28: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	56, // 29: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	17, // 30: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	59, // 31: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	44, // 32: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	45, // 33: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	46, // 34: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	60, // 35: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 36: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	47, // 37: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	61, // 38: segue.CollectionState.segments:type_name -> segue.Segment
+	34, // 39: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	35, // 40: segue.Assignment.drains:type_name -> segue.DrainRecord
+	48, // 41: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	49, // 42: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	50, // 43: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	62, // 44: segue.ShardAssignment.shard:type_name -> segue.Shard
+	7,  // 45: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	6,  // 46: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	6,  // 47: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	13, // 48: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	9,  // 49: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	63, // 50: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	64, // 51: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	33, // 52: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	8,  // 53: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	18, // 54: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	20, // 55: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	21, // 56: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	22, // 57: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	23, // 58: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	24, // 59: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	26, // 60: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	28, // 61: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	28, // 62: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	28, // 63: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	2,  // 64: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	11, // 65: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	19, // 66: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	25, // 67: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	25, // 68: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	25, // 69: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	25, // 70: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	25, // 71: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	27, // 72: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	29, // 73: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	29, // 74: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	29, // 75: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	3,  // 76: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	65, // [65:77] is the sub-list for method output_type
+	53, // [53:65] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3090,16 +3374,16 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_filter_proto_init()
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
-	file_seguepb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[10].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Coordinator_FlushCollection_FullMethodName    = "/segue.Coordinator/FlushCollection"
 	Coordinator_CompactCollection_FullMethodName  = "/segue.Coordinator/CompactCollection"
 	Coordinator_GetCollectionState_FullMethodName = "/segue.Coordinator/GetCollectionState"
+	Coordinator_ExchangeClock_FullMethodName      = "/segue.Coordinator/ExchangeClock"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -55,6 +56,8 @@ type CoordinatorClient interface {
 	// Requests a merge of each shard into one sorted run, and returns at once.
 	CompactCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error)
 	GetCollectionState(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error)
+	// Takes a reading of the caller's wall clock, and returns the cluster time. A leader up to 0.6.0 lacks it.
+	ExchangeClock(ctx context.Context, in *ClockRequest, opts ...grpc.CallOption) (*ClockResponse, error)
 }
 
 type coordinatorClient struct {
@@ -178,6 +181,16 @@ func (c *coordinatorClient) GetCollectionState(ctx context.Context, in *Collecti
 	return out, nil
 }
 
+func (c *coordinatorClient) ExchangeClock(ctx context.Context, in *ClockRequest, opts ...grpc.CallOption) (*ClockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClockResponse)
+	err := c.cc.Invoke(ctx, Coordinator_ExchangeClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -201,6 +214,8 @@ type CoordinatorServer interface {
 	// Requests a merge of each shard into one sorted run, and returns at once.
 	CompactCollection(context.Context, *CollectionRequest) (*CollectionState, error)
 	GetCollectionState(context.Context, *CollectionRequest) (*CollectionState, error)
+	// Takes a reading of the caller's wall clock, and returns the cluster time. A leader up to 0.6.0 lacks it.
+	ExchangeClock(context.Context, *ClockRequest) (*ClockResponse, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -243,6 +258,9 @@ func (UnimplementedCoordinatorServer) CompactCollection(context.Context, *Collec
 }
 func (UnimplementedCoordinatorServer) GetCollectionState(context.Context, *CollectionRequest) (*CollectionState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCollectionState not implemented")
+}
+func (UnimplementedCoordinatorServer) ExchangeClock(context.Context, *ClockRequest) (*ClockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeClock not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -452,6 +470,24 @@ func _Coordinator_GetCollectionState_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ExchangeClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ExchangeClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ExchangeClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ExchangeClock(ctx, req.(*ClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -498,6 +534,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCollectionState",
 			Handler:    _Coordinator_GetCollectionState_Handler,
+		},
+		{
+			MethodName: "ExchangeClock",
+			Handler:    _Coordinator_ExchangeClock_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -105,7 +105,7 @@ func TestDeltaEncodingCoversEveryField(t *testing.T) {
 		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()
-		for _, unsentName := range []protoreflect.Name{"alias", "database", "name_loss_unix_ms"} {
+		for _, unsentName := range []protoreflect.Name{"alias", "database", "name_loss_unix_ms", "clock_origin_unix_ms"} {
 			if fields.ByName(unsentName) != nil {
 				expectedCount++
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/membership"
 	"github.com/segue-db/segue/internal/format/codec"
+	"github.com/segue-db/segue/internal/model/clustertime"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
@@ -87,6 +88,8 @@ type Env struct {
 	Security *security.Policy
 	// Log has each directive's log assignments before the components receive the directive.
 	Log *wal.Client
+	// Clock has the cluster time.
+	Clock clustertime.Clock
 
 	// checksLeaderRelease is false in a test whose leader has no Peer service.
 	checksLeaderRelease bool
@@ -105,6 +108,7 @@ type Env struct {
 	// hasLocalCertificateFault is set by certificateMonitor.
 	hasLocalCertificateFault atomic.Bool
 	logNodeHealth            logNodeHealth
+	clockExchange            clockExchange
 }
 
 // HasCapability reports whether this node has capability.

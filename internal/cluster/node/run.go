@@ -355,6 +355,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		bucketHealth: &p.bucketHealth, handleBrokenStream: p.deposeCrashedLeader,
 	}
 	background.Go(func() { coordinatorSession.run(ctx) })
+	background.Go(func() { p.env.followClusterTime(ctx) })
 	background.Go(func() { p.followPeersWithoutEtcd(ctx) })
 	if p.env.HasCapability(CapabilityLog) {
 		background.Go(func() { p.env.probeLeader(ctx) })

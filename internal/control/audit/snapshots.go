@@ -59,6 +59,13 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 	}
 	name := cmp.Or(damage.SnapshotName, "recovered-"+damage.SnapshotID)
 	r.Remedy = fmt.Sprintf("list it as snapshot %q; loses nothing", name)
+	record := snapshot.GetCollection()
+	removesRows := len(schema.ListRemovalRules(record, nil)) > 0 || record.GetSchema().GetTtlSeconds() > 0
+	if !records.RecoverSnapshotRemovals(snapshot) && removesRows {
+		r.Remedy = fmt.Sprintf("list it as snapshot %q; loses its rows that have expired since its creation, or whose "+
+			"partition was dropped since", name)
+		r.LosesData = true
+	}
 	r.apply = func(ctx context.Context) error {
 		_, err := a.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 			// A call may have dropped or replaced the incomplete entry since the audit.

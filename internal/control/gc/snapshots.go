@@ -128,4 +128,5 @@ func retireSnapshotFiles(manifest *seguepb.Manifest, snapshotID string) {
 	files = slices.DeleteFunc(files, func(file *seguepb.FileReference) bool { return isCurrent[file.GetKey()] })
 	compaction.RetireFiles(manifest, files...)
 	delete(manifest.Snapshots, snapshotID)
+	catalog.RetainSnapshotRemovals(manifest)
 }

@@ -176,7 +176,7 @@ func TestRepairWritesALostSegmentAgainAfterSchemaChanges(t *testing.T) {
 		// The cutoff depends on a hidden field that the segment lacks.
 		changeRecord(func(collection *seguepb.CollectionRecord) error {
 			err := schema.SetTTL(collection, 3600, time.Now().UnixMilli())
-			schema.AdvanceExpiry(collection, time.Now().UnixMilli(), 0)
+			schema.AdvanceExpiry(collection, time.Now().UnixMilli())
 			return err
 		})
 		segments := c.getContents(1, 1).GetSegments()

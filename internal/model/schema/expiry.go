@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/clustertime"
 )
 
-// Reads omit the expired rows by the clock of their proxy. Only a stored cutoff removes rows for good, and no jump of a
-// clock moves it far (journal/control/schema-changes.md).
+// Reads omit the expired rows by the cluster time. Only a stored cutoff removes rows for good, and it counts no jump of
+// a clock (journal/control/cluster-time.md).
 
 const (
 	// MaxTTLSeconds is 100 years.
@@ -23,15 +24,31 @@ func GetExpiryInterval(schema *seguepb.Schema) time.Duration {
 	return min(max(time.Duration(schema.GetTtlSeconds())*time.Second/10, minExpiryInterval), maxExpiryInterval)
 }
 
-// AdvanceExpiry moves the expiry clock of a collection with a TTL towards the Unix time nowMs. elapsed is monotonic
-// time that no earlier call has counted. The cutoff stays one interval behind, for the proxies whose clocks are slow.
-func AdvanceExpiry(record *seguepb.CollectionRecord, nowMs int64, elapsed time.Duration) {
+// ComputeExpiryClock returns the latest time whose expired rows are certainly ttlSeconds old at now. It trusts outages of
+// two intervals in total, so that a restart of the coordinators revives no row.
+func ComputeExpiryClock(now *seguepb.ClusterTime, ttlSeconds int64) (unixMs int64) {
+	trustedOutage := 2 * GetExpiryInterval(&seguepb.Schema{TtlSeconds: ttlSeconds})
+	return clustertime.SubtractElapsed(now, time.Duration(ttlSeconds)*time.Second, trustedOutage) + 1000*ttlSeconds
+}
+
+// AdvanceExpiry stores a result of ComputeExpiryClock in the record of a collection with a TTL. The cutoff stays one
+// interval behind, for the proxies whose clocks are slow.
+func AdvanceExpiry(record *seguepb.CollectionRecord, clockUnixMs int64) {
 	removal := ensureRowRemoval(record)
-	// The excess lets the clock catch up after an outage.
-	timeMs := min(nowMs, removal.GetClockUnixMs()+elapsed.Milliseconds()*11/10)
-	// A clock that followed a jump back would need ten times the jump to return.
-	removal.ClockUnixMs = max(removal.GetClockUnixMs(), timeMs)
-	raiseCutoff(record, timeMs-GetExpiryInterval(record.GetSchema()).Milliseconds())
+	// Proxies write no row below the stored clock, which therefore must stay above the cutoff.
+	removal.ClockUnixMs = max(removal.GetClockUnixMs(), clockUnixMs)
+	raiseCutoff(record, clockUnixMs-GetExpiryInterval(record.GetSchema()).Milliseconds())
+}
+
+// IsExpiryDue reports whether AdvanceExpiry would count a whole interval.
+func IsExpiryDue(record *seguepb.CollectionRecord, clockUnixMs int64) bool {
+	removal, intervalMs := record.GetRowRemoval(), GetExpiryInterval(record.GetSchema()).Milliseconds()
+	countedMs := removal.GetClockUnixMs()
+	if countedMs > clockUnixMs {
+		// The cluster time has stepped back.
+		countedMs = removal.GetCutoffUnixMs() + 1000*record.GetSchema().GetTtlSeconds() + intervalMs
+	}
+	return clockUnixMs-countedMs >= intervalMs
 }
 
 // raiseCutoff removes the rows that have expired at the Unix time timeMs.
@@ -68,8 +85,21 @@ func SetTTL(record *seguepb.CollectionRecord, ttlSeconds int64, readingsMs ...in
 	return nil
 }
 
+// FreezeExpiry makes the copy of a record in a snapshot remove the rows that had expired at createdTime, and no others.
+func FreezeExpiry(record *seguepb.CollectionRecord, createdTime *seguepb.ClusterTime) {
+	if ttlSeconds := record.GetSchema().GetTtlSeconds(); ttlSeconds > 0 {
+		clockUnixMs := ComputeExpiryClock(createdTime, ttlSeconds)
+		raiseCutoff(record, clockUnixMs)
+		// DisableTTL adds two intervals to the clock, and then raises the cutoff no further.
+		record.RowRemoval.ClockUnixMs = clockUnixMs - 2*GetExpiryInterval(record.GetSchema()).Milliseconds()
+	}
+}
+
 // DisableTTL makes the record of a snapshot keep the rows that were live at its creation, so that a restore of an old
 // snapshot is not empty.
 func DisableTTL(record *seguepb.CollectionRecord, snapshotUnixMs int64) {
 	_ = SetTTL(record, 0, snapshotUnixMs) // 0 is a valid TTL.
+	if removal := record.GetRowRemoval(); removal != nil {
+		removal.ClockUnixMs = max(removal.GetClockUnixMs(), removal.GetCutoffUnixMs())
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
+	"github.com/segue-db/segue/internal/model/clustertime"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
@@ -36,10 +37,18 @@ func listProperties(collection *Collection) []*commonpb.KeyValuePair {
 	return toPairs(properties)
 }
 
+// ReadClusterTime returns the Unix milliseconds by which the rows of collection are stamped and expire.
+func ReadClusterTime(collection *Collection) int64 {
+	if originUnixMs := collection.GetClockOriginUnixMs(); originUnixMs != 0 {
+		return originUnixMs + clustertime.ReadMonotonicMs()
+	}
+	return time.Now().UnixMilli()
+}
+
 // setWriteTime gives rowCount rows the current time, if the collection has ever had a TTL.
 func setWriteTime(collection *Collection, rows column.Batch, rowCount int) column.Batch {
 	field := schema.FindHiddenField(getSchema(collection), schema.WriteTimeField)
 	// A row of a proxy whose clock is far behind would otherwise be removed at once.
-	writeUnixMs := max(time.Now().UnixMilli(), collection.GetCollection().GetRowRemoval().GetClockUnixMs())
+	writeUnixMs := max(ReadClusterTime(collection), collection.GetCollection().GetRowRemoval().GetClockUnixMs())
 	return setHiddenColumn(rows, field, rowCount, writeUnixMs)
 }

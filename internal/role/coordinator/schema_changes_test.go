@@ -77,7 +77,7 @@ func TestLeaderPublishesAnEpochThatOnlyTheRecordHas(t *testing.T) {
 			time.Sleep(time.Minute)
 			// This is the state after a call that has ended between its swaps.
 			_, err := c.getTerm().mirror.UpdateCollection(c.ctx, items, func(record *seguepb.CollectionRecord) error {
-				return applySchemaChange(c.ctx, record, fieldAddition, nil)
+				return c.getTerm().editor.applySchemaChange(c.ctx, record, fieldAddition, nil)
 			})
 			require.NoError(c, err)
 			if replacesLeader {

@@ -42,11 +42,12 @@ type term struct {
 	end     context.CancelCauseFunc
 	running sync.WaitGroup
 
-	mirror     *catalog.Mirror
-	scheduler  *scheduler
-	maintainer maintainer
-	upgrader   *upgrader
-	editor     *catalogEditor
+	mirror      *catalog.Mirror
+	scheduler   *scheduler
+	maintainer  maintainer
+	upgrader    *upgrader
+	editor      *catalogEditor
+	leaderClock leaderClock
 	// gateHints asks for an early read of the cluster record.
 	gateHints chan struct{}
 	// storedCollectionRevisions is nil unless etcd is known to have them. Only recordBucketProgress uses it.
@@ -95,6 +96,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.scheduler.readManifest = func(key placement.ShardKey) *seguepb.Manifest { return c.readParentManifest(ctx, key) }
 	t.restoreState(loadContext)
+	t.startClock(loadContext)
 	t.scheduler.expectCoordinators(electionRegistrations)
 	if t.maintainer, err = c.newMaintainer(mirror, t.scheduler); err != nil {
 		return nil, err
@@ -102,6 +104,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.upgrader = &upgrader{keeper: c.keeper, scheduler: t.scheduler, listRegistrations: c.registry.ListNodes}
 	t.editor = newCatalogEditor(mirror, t.scheduler, c.runLogBarrier)
 	t.editor.keeper = c.keeper
+	t.editor.expiry.clock, t.editor.expiry.hasUnsynchronizedProxy = c.clock, t.hasUnsynchronizedProxy
 	mirror.SetLossMarkListener(t.editor.tryConfirmLossMarks)
 	t.ctx, t.end = context.WithCancelCause(ctx)
 	c.logger.Info("leading", "epoch", mirror.Epoch())
@@ -114,6 +117,8 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(func() { t.editor.runCreationCompletions(t.ctx) })
 	t.running.Go(func() { t.editor.runExpiry(t.ctx) })
 	t.running.Go(func() { t.end(t.waitForLeaderFault()) })
+	t.running.Go(t.updateClock)
+	t.running.Go(t.storeClusterTime)
 	t.running.Go(t.probeWrites)
 	t.running.Go(t.probePorts)
 	t.running.Go(t.probeLatencies)

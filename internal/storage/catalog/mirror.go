@@ -23,8 +23,9 @@ import (
 //
 // A collection's record and manifests are written first, and the directory entry last.
 type Mirror struct {
-	lossMarks   lossMarkState
-	lastHolders lastHolders
+	lossMarks    lossMarkState
+	lastHolders  lastHolders
+	removalLocks removalLocks
 
 	catalog    *Catalog
 	epoch      uint64

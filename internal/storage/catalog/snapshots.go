@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -70,4 +71,40 @@ func (r CollectionRecords) CompleteSnapshot(snapshot *seguepb.Snapshot) bool {
 // ListManifestContents returns the contents of a manifest, and those of its snapshots.
 func ListManifestContents(manifest *seguepb.Manifest) []*seguepb.ShardContents {
 	return slices.AppendSeq([]*seguepb.ShardContents{manifest.GetContents()}, maps.Values(manifest.GetSnapshots()))
+}
+
+// SetSnapshotRemovals stores in manifest which rows record removes from snapshot.
+func SetSnapshotRemovals(manifest *seguepb.Manifest, snapshot *seguepb.Snapshot, record *seguepb.CollectionRecord) {
+	if manifest.SnapshotRemovals == nil {
+		manifest.SnapshotRemovals = map[string]*seguepb.SnapshotRemovals{}
+	}
+	RetainSnapshotRemovals(manifest)
+	manifest.SnapshotRemovals[snapshot.GetId()] = &seguepb.SnapshotRemovals{
+		CreatedUnixMs: snapshot.GetCreatedUnixMs(), Partitions: record.GetSchema().GetPartitions(),
+		LastPartitionId: record.GetSchema().GetLastPartitionId(), TtlSeconds: record.GetSchema().GetTtlSeconds(),
+		RowRemoval: record.GetRowRemoval(),
+	}
+}
+
+// RetainSnapshotRemovals deletes those of the snapshots that manifest no longer references.
+func RetainSnapshotRemovals(manifest *seguepb.Manifest) {
+	maps.DeleteFunc(manifest.SnapshotRemovals, func(snapshotID string, _ *seguepb.SnapshotRemovals) bool {
+		return manifest.GetSnapshots()[snapshotID] == nil
+	})
+}
+
+// RecoverSnapshotRemovals replaces the current removals in the result of CompleteSnapshot with those of its creation.
+// It reports whether a manifest has them.
+func (r CollectionRecords) RecoverSnapshotRemovals(snapshot *seguepb.Snapshot) bool {
+	for _, manifest := range r.Manifests {
+		if removals := proto.CloneOf(manifest.GetSnapshotRemovals()[snapshot.GetId()]); removals != nil {
+			record := snapshot.GetCollection()
+			record.Schema = cmp.Or(record.GetSchema(), &seguepb.Schema{})
+			snapshot.CreatedUnixMs, record.RowRemoval = removals.GetCreatedUnixMs(), removals.GetRowRemoval()
+			record.Schema.Partitions, record.Schema.LastPartitionId = removals.GetPartitions(), removals.GetLastPartitionId()
+			record.Schema.TtlSeconds = removals.GetTtlSeconds()
+			return true
+		}
+	}
+	return false
 }

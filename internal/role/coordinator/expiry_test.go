@@ -1,0 +1,179 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/model/clustertime"
+	"github.com/segue-db/segue/internal/storage/catalog"
+)
+
+func newTTLChange(ttl time.Duration) *seguepb.SchemaChange {
+	return &seguepb.SchemaChange{Change: &seguepb.SchemaChange_TtlSeconds{TtlSeconds: int64(ttl.Seconds())}}
+}
+
+func (c *testCluster) setTTL(collectionID uint64, ttl time.Duration) {
+	c.requireAttempt(codes.OK, c.newSchemaCall(collectionID, newTTLChange(ttl)))
+}
+
+func (c *testCluster) getCutoff(collectionID uint64) time.Time {
+	return time.UnixMilli(c.getTerm().mirror.GetCollection(collectionID).GetRowRemoval().GetCutoffUnixMs())
+}
+
+// requireNoRevival turns a TTL off, which must remove exactly the rows that have expired.
+func (c *testCluster) requireNoRevival(collectionID uint64, ttl time.Duration) {
+	c.Helper()
+	startTime := time.Now()
+	c.setTTL(collectionID, 0)
+	require.WithinRange(c, c.getCutoff(collectionID), startTime.Add(-ttl-2*time.Millisecond), time.Now().Add(-ttl))
+}
+
+// sendWallClocks makes every node but the leader send readings, whose error setError changes.
+func (c *testCluster) sendWallClocks() (setError func(time.Duration)) {
+	var wallError time.Duration
+	c.running.Go(func() {
+		for syncutil.Sleep(c.ctx, node.ClockExchangeInterval) {
+			leader := c.findLeader()
+			if leader == nil {
+				continue
+			}
+			response, _ := leader.ExchangeClock(c.ctx, &seguepb.ClockRequest{})
+			for _, id := range c.listNodeIDs() {
+				request := &seguepb.ClockRequest{NodeId: id, Epoch: response.GetEpoch()}
+				c.runLocked(func() { request.OriginUnixMs = clustertime.ReadWallOriginMs() + wallError.Milliseconds() })
+				_, _ = leader.ExchangeClock(c.ctx, request)
+			}
+		}
+	})
+	time.Sleep(2 * readingTimeout)
+	return func(value time.Duration) {
+		c.runLocked(func() { wallError = value })
+		time.Sleep(readingTimeout)
+	}
+}
+
+func TestExpiredRowsStayRemovedWhenTheTTLIsTurnedOff(t *testing.T) {
+	const ttl = 10 * time.Second
+	scenarios := map[string]func(c *testCluster, items uint64){
+		"after an undrop": func(c *testCluster, items uint64) {
+			_, err := c.getLeader().DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})
+			require.NoError(c, err)
+			time.Sleep(time.Minute)
+			_, err = c.getLeader().
+				UndropCollection(c.ctx, &seguepb.UndropCollectionRequest{CollectionId: items, Name: "items"})
+			require.NoError(c, err)
+		},
+		"after failed swaps": func(c *testCluster, items uint64) {
+			heal := c.failPuts(catalog.FormatCollectionKey(items))
+			time.Sleep(time.Minute)
+			heal()
+		},
+		"after it was lowered": func(c *testCluster, items uint64) {
+			c.setTTL(items, time.Hour)
+			time.Sleep(5 * time.Minute)
+			c.setTTL(items, ttl)
+		},
+		"after a snapshot has delayed the swaps": func(c *testCluster, items uint64) {
+			resume, err := c.getTerm().mirror.SuspendRowRemovals(c.ctx, items)
+			require.NoError(c, err)
+			cutoff := c.getCutoff(items)
+			time.Sleep(time.Minute)
+			require.Equal(c, cutoff, c.getCutoff(items))
+			resume()
+		},
+	}
+	for name, runScenario := range scenarios {
+		for _, areProxiesSynchronized := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, areProxiesSynchronized), func(t *testing.T) {
+				runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+					if areProxiesSynchronized {
+						c.sendWallClocks()
+					}
+					c.setTTL(items, ttl)
+					time.Sleep(ttl)
+					runScenario(c, items)
+					c.requireNoRevival(items, ttl)
+				})
+			})
+		}
+	}
+}
+
+func TestStandbyCountsTheTimeWithoutALeader(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+		c.sendWallClocks()
+		c.setTTL(items, time.Minute)
+		estimate := c.getLeader().clock.GetEstimate()
+		c.runLocked(func() {
+			c.etcdDown = true
+			for _, member := range c.nodes {
+				if member.coordinator != nil {
+					member.coordinator.clock.SetEstimate(estimate)
+				}
+			}
+		})
+		c.getTerm().end(errOutage)
+		time.Sleep(10 * time.Minute)
+		c.runLocked(func() { c.etcdDown = false })
+		time.Sleep(readingTimeout)
+		c.requireNoRevival(items, time.Minute)
+	})
+}
+
+func TestJumpOfEveryClockRemovesNoLiveRow(t *testing.T) {
+	const ttl = 10 * time.Minute
+	for _, ttlsAfterJump := range [][]time.Duration{{}, {0}, {0, ttl}, {2 * ttl}} {
+		runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+			setError := c.sendWallClocks()
+			c.setTTL(items, ttl)
+			setError(time.Hour)
+			require.InDelta(c, time.Now().Add(time.Hour).UnixMilli(), c.getLeader().clock.ReadTime().GetUnixMs(), 2)
+			for _, newTTL := range ttlsAfterJump {
+				c.setTTL(items, newTTL)
+			}
+			// The next leader has the gap from etcd.
+			c.replaceLeader()
+			time.Sleep(ttl / 2)
+			require.False(c, c.getCutoff(items).After(time.Now().Add(-ttl)), ttlsAfterJump)
+		})
+	}
+}
+
+func TestJumpOfEveryClockPurgesNoCollectionEarly(t *testing.T) {
+	runSimulation(t, Config{DropRetention: 10 * time.Minute}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		setError := c.sendWallClocks()
+		c.createCollection("items", 1)
+		_, err := c.getLeader().DropCollection(c.ctx, &seguepb.DropCollectionRequest{Name: "items"})
+		require.NoError(c, err)
+		setError(time.Hour)
+		time.Sleep(9 * time.Minute)
+		require.Len(c, c.getTerm().editor.listDropped().GetCollections(), 1)
+		time.Sleep(3 * time.Minute)
+		require.Empty(c, c.getTerm().editor.listDropped().GetCollections())
+	})
+}
+
+func TestRemovalsWaitForASnapshotAndOtherChangesDoNot(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+		resume, err := c.getTerm().mirror.SuspendRowRemovals(c.ctx, items)
+		require.NoError(c, err)
+		c.requireAttempt(codes.OK, c.newSchemaCall(items, partitionCreation))
+		for _, change := range []*seguepb.SchemaChange{partitionDrop, newTTLChange(time.Minute)} {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+			require.Equal(c, codes.DeadlineExceeded, c.newSchemaCall(items, change)(ctx))
+			cancel()
+		}
+		require.Equal(c, []uint64{1, 1}, c.getSchemaEpochs(items))
+		resume()
+		c.requireAttempt(codes.OK, c.newSchemaCall(items, partitionDrop))
+	})
+}
