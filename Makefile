@@ -65,7 +65,7 @@ test-clients-current: build build-clients
 test-clients-pymilvus2: build build-clients
 	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
 
-test-known-bugs: build $(CLIENTS) ## Show the known issues as expected failures (needs what test-clients does, Linux and minio).
+test-known-bugs: build build-releases $(CLIENTS) ## Show the known issues as expected failures (needs what test-clients does, Linux, minio and what test-kubernetes does).
 	go test -count=1 -v -run '^TestKnownBug' $$(git grep -l '^func TestKnownBug' '*.go' | xargs -n 1 dirname | sort -u | sed 's|^|./|')
 	.cache/pymilvus3/bin/pytest -q -r fExX -n 6 test/knownbugs
 

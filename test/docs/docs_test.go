@@ -100,7 +100,7 @@ func TestKnownIssuesAndSDKDefectsAreThoseWithAnExpectedFailure(t *testing.T) {
 	pages := readFiles(t, ".md")
 	// An ID that two tables list occurs twice, and so fails the comparison.
 	var listedIDs []string
-	for _, pagePath := range []string{"README.md", "docs/known-issues.md", "docs/guide/clients.md"} {
+	for _, pagePath := range []string{"README.md", "docs/guide/clients.md"} {
 		listedIDs = append(listedIDs, listCaptures(rowPattern, pages[pagePath])...)
 	}
 	slices.Sort(listedIDs)

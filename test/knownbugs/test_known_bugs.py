@@ -34,11 +34,41 @@ CASES = [
     ("BUG-861", "node_get_keeps_earlier_keys"),
     ("BUG-756", "orm_query_iterator_omits_extreme_keys"),
     ("BUG-1090", "node_partial_upsert_erases_omitted_field"),
+    ("BUG-628", "iterators_refuse_filter_params"),
+    ("BUG-221", "node_iterators_count_other_rows"),
+    ("BUG-2702", "pymilvus_hybrid_search_ignores_filter"),
+    ("BUG-3008", "node_ignores_second_selection"),
+    ("BUG-3009", "java_discards_field_and_partition"),
+    ("BUG-3012", "proxy_without_leader_fails_reads_after_split"),
+    ("BUG-2214", "grouping_by_category_misses_nearest_groups"),
+    ("BUG-2319", "string_fields_exhaust_open_files"),
+    ("BUG-2324", "leader_change_postpones_flush"),
+    ("BUG-2327", "stalled_log_reader_hangs_leader"),
+    ("BUG-2329", "rejected_chunk_stalls_other_writes"),
+    ("BUG-2824", "cut_off_proxy_leaves_rest_calls_hanging"),
+    ("BUG-2401", "kubernetes_rollback_completes_upgrade"),
+    ("BUG-2402", "plain_finalize_arms_generation_3"),
+    ("BUG-2403", "upgrade_run_cancels_decommission"),
+    ("BUG-2405", "failover_makes_rehearsal_pass_without_sample"),
+    ("BUG-2406", "status_allows_rollback_after_plain_upgrade"),
+    ("BUG-2407", "unconnected_canary_hangs_run_and_rollback"),
+    ("BUG-2415", "failed_restart_command_leaves_nodes_drained"),
+    ("BUG-2421", "decommission_puts_replicas_in_one_zone"),
+    ("BUG-2603", "restarted_replica_reads_flushed_chunks"),
+]
+# These faults depend on a race, a latency or a peak of memory.
+INTERMITTENT_CASES = [
     ("BUG-302", "import_ends_query_node_at_low_data_limit"),
     ("BUG-851", "burst_behind_stall_ends_log_owner"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-980", "closed_client_makes_equal_delete_fail"),
-    ("BUG-628", "iterators_refuse_filter_params"),
+    ("BUG-2310", "added_default_crashes_query_nodes"),
+    ("BUG-2316", "queued_reads_exhaust_query_memory"),
+    ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
+    ("BUG-2323", "unserved_shard_multiplies_calls"),
+    ("BUG-2331", "slow_leader_host_ejects_healthy_nodes"),
+    ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
+    ("BUG-2606", "many_shards_repeat_searches"),
 ]
 FIXED_CASES = [
     "standby_with_expired_certificate_takes_over",
@@ -53,10 +83,15 @@ class BrokenPromiseError(Exception):
     """The fault of an open bug has occurred."""
 
 
-# Some faults depend on a race, so a run without one is reported and does not fail.
-@pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=False)
+@pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=True)
 @pytest.mark.parametrize(("bug_id", "script_name"), CASES)
 def test_promise_holds(bug_id: str, script_name: str) -> None:
+    run_case(bug_id, script_name)
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=False)
+@pytest.mark.parametrize(("bug_id", "script_name"), INTERMITTENT_CASES)
+def test_promise_holds_in_this_run(bug_id: str, script_name: str) -> None:
     run_case(bug_id, script_name)
 
 
@@ -79,6 +114,7 @@ def run_case(bug_id: str, script_name: str) -> None:
         "AWS_EC2_METADATA_DISABLED": "true",
         "MILVUS_JAVA_LIBRARIES": str(REPOSITORY / ".cache/java/libraries"),
         "MILVUS_NODE_MODULES": str(REPOSITORY / "test/clients/node/node_modules"),
+        "SEGUE_RELEASES_DIRECTORY": str(REPOSITORY / ".cache/releases"),
     }
     result = subprocess.run(
         command, env=environment, capture_output=True, text=True, check=False
