@@ -1,12 +1,10 @@
 package milvusapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -16,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
-	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
@@ -120,36 +117,6 @@ func findEarlierSchema(collection *Collection, timestamp uint64) *Collection {
 	return nil
 }
 
-// checkSchemaTimestamp returns ErrSchemaMismatch if the client must reload its schema and build the request again.
-func (s *Server) checkSchemaTimestamp(
-	ctx context.Context, collection *Collection, request putRequest, operation record.Operation,
-) error {
-	timestamp := request.GetSchemaTimestamp()
-	if timestamp == getSchemaTimestamp(collection) {
-		return nil
-	}
-	shadowed := findAddedFieldAsKey(getSchema(collection), request.GetFieldsData())
-	if timestamp == 0 && shadowed == nil {
-		return nil
-	}
-	var earlier *Collection
-	if timestamp == 0 {
-		earlier = removeFieldsFrom(collection, shadowed)
-	} else if earlier = findEarlierSchema(collection, timestamp); earlier == nil {
-		return NewError(ErrSchemaMismatch, "the request was built for another collection named %q",
-			request.GetCollectionName())
-	}
-	// pymilvus reloads its schema if a row has an unknown field. It retries only once, which two added fields can exceed.
-	if shadowed == nil && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-python") {
-		return nil
-	}
-	if err := s.findPutOfEarlierSchema(ctx, earlier, request, operation); err != nil {
-		return err
-	}
-	return NewError(ErrSchemaMismatch, "a field was added to collection %q after the request was built",
-		request.GetCollectionName())
-}
-
 // findDynamicColumn returns the index of the dynamic field's column in fieldsData, or -1.
 func findDynamicColumn(collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData) int {
 	return slices.IndexFunc(fieldsData, func(data *schemapb.FieldData) bool {
@@ -179,73 +146,17 @@ func findAddedFieldAsKey(collectionSchema *seguepb.Schema, fieldsData []*schemap
 	return oldest
 }
 
-// findPutOfEarlierSchema fails for the resend of an unkeyed write that was logged under the schema of earlier. The
-// request that the client builds next can have other dynamic keys or another call key, and would be applied again.
-func (s *Server) findPutOfEarlierSchema(
-	ctx context.Context, earlier *Collection, request putRequest, operation record.Operation,
-) error {
-	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites || s.isLookup() || !mayBeUnkeyedResend(ctx) || findIdempotencyKey(ctx, earlier) != "" {
-		return nil
-	}
-	err := lookUpCall(
-		backend,
-		earlier,
-		GetRequestedName(earlier),
-		func(lookup *Server) (*milvuspb.MutationResult, error) {
-			return lookup.putRows(ctx, retargetedPut{request, earlier}, operation)
-		},
-	)
-	if errors.Is(err, errEqualFormerWrite) {
-		return errEqualEarlierSchemaWrite
-	}
-	return err
-}
-
-// RunRowPut calls put, which decodes JSON rows for the schema that its Server describes. If a dynamic key has become a
-// field since the first attempt of a keyed call, the rows are invalid or have another request ID. RunRowPut then returns
-// the result of that attempt.
-func (s *Server) RunRowPut(
-	ctx context.Context, name string, put func(*Server) (*milvuspb.MutationResult, error),
-) (*milvuspb.MutationResult, error) {
-	result, refusal := put(s)
-	backend, canFindWrites := s.backend.(ResendBackend)
-	if !canFindWrites || !isRefusalOfRows(refusal) {
-		return result, refusal
-	}
-	collection, err := backend.FindCachedCollection(ctx, name)
-	if err != nil || findIdempotencyKey(ctx, collection) == "" {
-		return nil, cmp.Or(err, refusal)
-	}
-	for _, field := range listRecentlyMaskingFields(getSchema(collection)) {
-		lookup := &lookupBackend{
-			ResendBackend: backend, target: removeFieldsFrom(collection, field), acknowledgesResend: true,
-		}
-		switch result, err := put(NewServer(lookup)); {
-		case errors.Is(err, ErrOutcomeUnknown):
-			return nil, NewError(
-				ErrOutcomeUnknown,
-				"this call wrote nothing, because an earlier attempt may have written "+
-					"some of its rows before field %q was added; read the rows, and send them with a new key",
-				field.GetName(),
-			)
-		case !errors.Is(err, ErrWriteNotFound) && !isRefusalOfRows(err):
-			return result, err
-		}
-	}
-	return nil, refusal
-}
-
-func isRefusalOfRows(err error) bool {
-	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrMalformed)
-}
-
 // listRecentlyMaskingFields returns, the newest first, the added fields that can have been dynamic keys in the first
 // attempt of a resend.
-func listRecentlyMaskingFields(collectionSchema *seguepb.Schema) (fields []*seguepb.Field) {
+func listRecentlyMaskingFields(collectionSchema *seguepb.Schema) []*seguepb.Field {
 	if collectionSchema.GetEpoch() == 0 || schema.FindDynamicField(collectionSchema) == nil {
 		return nil
 	}
+	return listRecentlyAddedFields(collectionSchema)
+}
+
+// listRecentlyAddedFields returns, the newest first, the fields that the first attempt of a resend can precede.
+func listRecentlyAddedFields(collectionSchema *seguepb.Schema) (fields []*seguepb.Field) {
 	for _, field := range slices.Backward(listAddedFields(collectionSchema)) {
 		if time.Since(time.UnixMilli(field.GetAddedUnixMs())) > contentHashPeriod {
 			break
@@ -257,7 +168,9 @@ func listRecentlyMaskingFields(collectionSchema *seguepb.Schema) (fields []*segu
 
 // findRebuiltPut fails for a resend whose first attempt had the values of a recently added field as dynamic keys. An SDK
 // builds such a resend if another thread has reloaded the schema.
-func findRebuiltPut(ctx context.Context, backend ResendBackend, request *WriteRequest, fingerprint string) error {
+func (s *Server) findRebuiltPut(
+	ctx context.Context, backend ResendBackend, request *WriteRequest, fingerprint string,
+) error {
 	collection, hasValues := request.Collection, false
 	for _, field := range listRecentlyMaskingFields(getSchema(collection)) {
 		values := request.Rows.Find(field.GetId())
@@ -265,7 +178,7 @@ func findRebuiltPut(ctx context.Context, backend ResendBackend, request *WriteRe
 			values != nil && (request.MergeRows != nil || !isPadding(field, values)); !hasValues {
 			continue
 		}
-		err := checkFingerprint(
+		err := s.checkFingerprint(
 			ctx,
 			backend,
 			removeFieldsFrom(collection, field),

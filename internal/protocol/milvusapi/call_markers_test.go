@@ -24,6 +24,16 @@ func (*memoryBackend) FindCall(context.Context, *WriteRequest, string) (bool, er
 	return false, nil
 }
 
+func (b *memoryBackend) RecordRowCount(_ context.Context, _ *Collection, callHash uint64, rowCount int) {
+	b.rowCounts.Store(callHash, rowCount)
+}
+
+func (b *memoryBackend) FindRowCount(_ context.Context, _ *Collection, callHash uint64) (int, bool, error) {
+	stored, isFound := b.rowCounts.Load(callHash)
+	rowCount, _ := stored.(int)
+	return rowCount, isFound, nil
+}
+
 // markerBackend keeps the CallHash of each write. It delivers no response.
 type markerBackend struct {
 	movedAliasBackend

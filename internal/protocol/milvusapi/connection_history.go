@@ -16,6 +16,10 @@ type connectionHistory struct {
 	mutex sync.Mutex
 	// refusedHashes has the content hashes for which this connection has had ErrEqualWrite.
 	refusedHashes map[uint64]bool
+	// mismatchTimestamps has, by a hash of its rows, the lowest schema timestamp of a put that has had ErrSchemaMismatch.
+	mismatchTimestamps map[uint64]uint64
+	// refusedAttemptCounts has, by goAttempt.callHash, the attempts of a call so far, which have all had ErrUnavailable.
+	refusedAttemptCounts map[uint64]int
 	// revocations is keyed by collection ID.
 	revocations map[uint64]*TokenRevocation
 
@@ -41,6 +45,32 @@ func (h *connectionHistory) recordRefusal(hash uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.refusedHashes = addHistoryEntry(h.refusedHashes, hash, true)
+}
+
+// recordMismatch reports whether a put with rowsHash has had ErrSchemaMismatch with a timestamp below this one.
+func (h *connectionHistory) recordMismatch(rowsHash, timestamp uint64) (isRebuilt bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if earlier, isKnown := h.mismatchTimestamps[rowsHash]; isKnown && earlier < timestamp {
+		return true
+	}
+	h.mismatchTimestamps = addHistoryEntry(h.mismatchTimestamps, rowsHash, timestamp)
+	return false
+}
+
+// takeRefusedAttemptCount removes the count, so that it applies to no later call.
+func (h *connectionHistory) takeRefusedAttemptCount(callHash uint64) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	count := h.refusedAttemptCounts[callHash]
+	delete(h.refusedAttemptCounts, callHash)
+	return count
+}
+
+func (h *connectionHistory) setRefusedAttemptCount(callHash uint64, count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.refusedAttemptCounts = addHistoryEntry(h.refusedAttemptCounts, callHash, count)
 }
 
 func (h *connectionHistory) getRevocation(collection *Collection) *TokenRevocation {

@@ -70,10 +70,14 @@ func (s *Server) findDeleteBeforePartitions(ctx context.Context, write *WriteReq
 	if !canFindWrites || !mayBeUnkeyedResend(ctx) && findIdempotencyKey(ctx, write.Collection) == "" {
 		return nil
 	}
-	err := lookUpCall(backend, write.Collection, "", func(lookup *Server) (*milvuspb.MutationResult, error) {
-		return nil, lookup.writeExplicitKeys(ctx, write.copyContent())
+	lookup := &lookupBackend{ResendBackend: backend, target: write.Collection}
+	_, err := s.lookUpCall(lookup, func(server *Server) (*milvuspb.MutationResult, error) {
+		return nil, server.writeExplicitKeys(ctx, write.copyContent())
 	})
-	if errors.Is(err, ErrOutcomeUnknown) {
+	if errors.Is(err, ErrWriteNotFound) {
+		return nil
+	}
+	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
 		return NewError(
 			ErrOutcomeUnknown,
 			"this call wrote nothing, because it may be the resend of a delete that was "+

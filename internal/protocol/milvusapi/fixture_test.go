@@ -38,6 +38,8 @@ type memoryBackend struct {
 	// results is by ResendID.
 	results          map[chunk.RequestID]WriteResult
 	allocatedIDCount int64
+	// rowCounts has the arguments of RecordRowCount.
+	rowCounts sync.Map
 	// writeErrors are the results of the next writes.
 	writeErrors []error
 	lastSearch  *SearchRequest

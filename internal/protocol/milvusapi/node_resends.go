@@ -25,14 +25,44 @@ func findNodeCallKey(ctx context.Context) string {
 	return "node:" + identifier + ":" + timestamp
 }
 
+// markNodeWrite lets a lookup find the first attempt of request behind a load balancer that causes its delivery notice.
+// hash covers the content and the call key. In a former target, an equal call to that target's own name has it too, so
+// only the marker, which has the requested name, counts there after a notice.
+func (s *Server) markNodeWrite(request *WriteRequest, hash uint64) {
+	name := GetRequestedName(request.Collection)
+	if lookup, isLookup := s.backend.(*lookupBackend); isLookup && lookup.formerName != "" {
+		name = lookup.formerName
+	} else {
+		request.IgnoresDeliveryNotices = true
+	}
+	request.CallHash = hashCall("node:"+strconv.FormatUint(hash, 10), name, request.Collection)
+}
+
+// findMarkedNodeWrite returns ErrEqualWrite if the former target of a lookup has the marker of markNodeWrite.
+func findMarkedNodeWrite(ctx context.Context, backend ResendBackend, lookup *WriteRequest) error {
+	if lookup.CallHash == 0 || len(lookup.ExcludedContentHashes) == 0 {
+		return nil
+	}
+	isLogged, err := backend.FindCall(ctx, &WriteRequest{
+		Collection:             lookup.Collection,
+		CallHash:               lookup.CallHash,
+		NeedsDeliveryNotice:    true,
+		IgnoresDeliveryNotices: true,
+	}, "")
+	if isLogged {
+		return ErrEqualWrite
+	}
+	return err
+}
+
 // writeForNode logs request once for callKey. If the client's clock is frozen, a new call has the key of an earlier
 // one. So a call whose ID is already logged succeeds only if request is in effect.
 func (s *Server) writeForNode(ctx context.Context, callKey string, request *WriteRequest) error {
 	history, id := getConnectionHistory(ctx), deriveResendID(callKey, request.Collection, request.getSentMutation())
 	prefix := binary.LittleEndian.Uint64(id[:])
 	request.NeedsDeliveryNotice = true
+	s.markNodeWrite(request, prefix)
 	if s.isLookup() {
-		// An equal call to the former target's own name has that ID too, so it counts only without a delivery notice.
 		_, err := s.writeExcludingHashes(ctx, request, prefix, []uint64{prefix})
 		return err
 	}
@@ -52,7 +82,7 @@ func (s *Server) writeForNode(ctx context.Context, callKey string, request *Writ
 	if err == nil {
 		history.recordNodeSuccess(id)
 	} else if errors.Is(err, errEqualNodeWrite) {
-		history.recordRefusal(prefix)
+		s.call.matchedHashes = append(s.call.matchedHashes, prefix)
 	}
 	return err
 }

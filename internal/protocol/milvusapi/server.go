@@ -20,6 +20,8 @@ const (
 type Server struct {
 	milvuspb.UnimplementedMilvusServiceServer
 	backend Backend
+	// call is nil except in the Server with which runWriteCall executes one write.
+	call *writeCall
 }
 
 // NewServer returns a Server. A gRPC server that registers it needs NewTransportConfig.

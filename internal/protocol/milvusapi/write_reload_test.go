@@ -151,7 +151,7 @@ func TestInsertWithAutomaticKeysChecksThemUnderTheReloadedSchema(t *testing.T) {
 	backend.changes = append(backend.changes, makeFieldAddition("tier"))
 	fields := []*schemapb.FieldData{makeVectors(2, 1, 1)}
 	request := &milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields}
-	_, err := NewServer(backend).runInsert(t.Context(), request)
+	_, err := NewServer(backend).Insert(t.Context(), request)
 	require.NoError(t, err)
 }
 

@@ -355,7 +355,7 @@ func (c *call) writeRows(
 	put := func(server *milvusapi.Server) (*milvuspb.MutationResult, error) {
 		return c.decodeAndWrite(ctx, server, parameters, write)
 	}
-	return c.server.RunRowPut(ctx, parameters.CollectionName, put)
+	return c.server.RunRowPut(ctx, parameters.CollectionName, parameters.PartitionName, put)
 }
 
 // decodeAndWrite decodes the rows for the schema of the named collection, and repeats write if the name has moved since.

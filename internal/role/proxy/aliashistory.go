@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
@@ -31,6 +34,9 @@ type aliasTarget struct {
 // aliasHistory has the targets that this proxy has seen each alias or name leave within wal.ResendWindow.
 type aliasHistory struct {
 	routes *router
+	// readFormerHolders is catalog.Catalog.ReadFormerHolders.
+	readFormerHolders func(context.Context) (map[string][]uint64, error)
+	holderReads       singleflight.Group
 
 	mutex sync.Mutex
 	// observed is the last table that has been compared with its predecessor.
@@ -40,11 +46,17 @@ type aliasHistory struct {
 	dropped map[uint64]*route
 	// storedTargets has, by ID, the results of readStoredTarget. Nil stands for one whose request IDs have expired.
 	storedTargets map[uint64]*storedTarget
+	// formerHolders is a result of readFormerHolders whose read began after the proxy had the names of holdersDirectory.
+	formerHolders    map[string][]uint64
+	holdersDirectory *seguepb.RecordHeader
 }
 
-func newAliasHistory(routes *router) *aliasHistory {
+func newAliasHistory(
+	routes *router, readFormerHolders func(context.Context) (map[string][]uint64, error),
+) *aliasHistory {
 	return &aliasHistory{
-		routes: routes, observed: routes.table.Load(), changeTimes: map[aliasTarget]time.Time{},
+		readFormerHolders: readFormerHolders,
+		routes:            routes, observed: routes.table.Load(), changeTimes: map[aliasTarget]time.Time{},
 		dropped: map[uint64]*route{}, storedTargets: map[uint64]*storedTarget{},
 	}
 }
@@ -100,7 +112,18 @@ func (h *aliasHistory) recordChangesLocked(previous, current map[string]uint64, 
 func (h *aliasHistory) ListFormerTargets(
 	ctx context.Context, collection *milvusapi.Collection,
 ) ([]*milvusapi.Collection, error) {
-	targets, unroutedIDs := h.listRoutedTargets(collection)
+	name := milvusapi.GetRequestedName(collection)
+	// The bucket also has the changes that this proxy has not seen. Their time is unknown, so they do not expire.
+	storedIDs := catalog.ListFormerTargets(collection.GetCollection(), name)
+	if collection.GetCollection() == nil {
+		holders, err := h.loadFormerHolders(ctx)
+		if err != nil {
+			return nil, milvusapi.NewError(milvusapi.ErrUnavailable,
+				"no row was written: read the former collections of %.255q: %v", name, err)
+		}
+		storedIDs = holders[name]
+	}
+	targets, unroutedIDs := h.listRoutedTargets(collection, storedIDs)
 	for _, collectionID := range unroutedIDs {
 		stored, err := h.readStoredTarget(ctx, collectionID)
 		if err != nil {
@@ -113,6 +136,29 @@ func (h *aliasHistory) ListFormerTargets(
 		}
 	}
 	return targets, nil
+}
+
+// loadFormerHolders reads the bucket once for each revision of the names.
+func (h *aliasHistory) loadFormerHolders(ctx context.Context) (map[string][]uint64, error) {
+	directory := h.routes.GetDirectoryHeader()
+	h.mutex.Lock()
+	holders, isOutdated := h.formerHolders, wal.IsNewerDirectory(directory, h.holdersDirectory)
+	h.mutex.Unlock()
+	if holders != nil && !isOutdated {
+		return holders, nil
+	}
+	result, err, _ := h.holderReads.Do(fmt.Sprint(directory.GetEpoch(), directory.GetRevision()), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storedTargetTimeout)
+		defer cancel()
+		return h.readFormerHolders(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.formerHolders, h.holdersDirectory = result.(map[string][]uint64), directory
+	return h.formerHolders, nil
 }
 
 // storedTarget is a former target of which this proxy has no route, because it was dropped.
@@ -149,21 +195,20 @@ func (h *aliasHistory) readStoredTarget(ctx context.Context, collectionID uint64
 	return stored, nil
 }
 
-// listRoutedTargets returns the former targets that have or had a route, and the IDs of the others.
+// listRoutedTargets returns the observed former targets and those of storedIDs that have or had a route, and the IDs of
+// the others.
 func (h *aliasHistory) listRoutedTargets(
-	collection *milvusapi.Collection,
+	collection *milvusapi.Collection, storedIDs []uint64,
 ) (targets []*milvusapi.Collection, unroutedIDs []uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	table, name := h.observeTableLocked(), milvusapi.GetRequestedName(collection)
-	var collectionIDs []uint64
+	collectionIDs := slices.Clone(storedIDs)
 	for former, changeTime := range h.changeTimes {
 		if former.alias == name && time.Since(changeTime) <= wal.ResendWindow {
 			collectionIDs = append(collectionIDs, former.collectionID)
 		}
 	}
-	// The record also has the changes that this proxy has not seen. Their time is unknown, so they do not expire.
-	collectionIDs = append(collectionIDs, catalog.ListFormerTargets(collection.GetCollection(), name)...)
 	slices.Sort(collectionIDs)
 	for _, collectionID := range slices.Compact(collectionIDs) {
 		target := cmp.Or(table.byID[collectionID], h.dropped[collectionID])

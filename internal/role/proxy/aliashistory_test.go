@@ -38,7 +38,7 @@ func listFormerNames(t *testing.T, history *aliasHistory) (names []string) {
 
 func TestFormerTargetsOfAnAliasAreRecent(t *testing.T) {
 	f := newNameFixture(t)
-	history := newAliasHistory(f.source.router)
+	history := newAliasHistory(f.source.router, nil)
 	assert.Empty(t, listFormerNames(t, history))
 	f.moveAlias(2, aliasedCollections, 2)
 	assert.Equal(t, []string{"first"}, listFormerNames(t, history))
@@ -53,7 +53,7 @@ func TestFormerTargetsOfAnAliasAreRecent(t *testing.T) {
 func TestProxyThatStartsAfterAnAliasChangeFindsTheFormerTargetInTheRecord(t *testing.T) {
 	f := newNameFixture(t)
 	f.moveAlias(2, aliasedCollections, 2)
-	history := newAliasHistory(f.source.router)
+	history := newAliasHistory(f.source.router, nil)
 	current := &milvusapi.Collection{Name: "second", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 2}}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 1}}))
 	require.Len(t, listTargets(t, history, current), 1)
@@ -65,7 +65,7 @@ func TestOldProxyFindsAFormerTargetThatItsTablesNeverHad(t *testing.T) {
 	current := &milvusapi.Collection{Name: "first", Alias: "live", Collection: &seguepb.CollectionRecord{Id: 1}}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", []*seguepb.CollectionRecord{{Id: 2}}))
 	bubble.RunTest(t, func(t *testing.T) {
-		history := newAliasHistory(f.source.router)
+		history := newAliasHistory(f.source.router, nil)
 		time.Sleep(2 * wal.ResendWindow)
 		require.Len(t, listTargets(t, history, current), 1)
 	})
@@ -81,7 +81,7 @@ func TestProxyThatStartsAfterTheDropOfAFormerTargetReadsItsRecord(t *testing.T) 
 		catalog.SetDropTime(dropped[index], time.Now().Add(time.Duration(index-19)*time.Hour))
 	}
 	require.NoError(t, catalog.AddPredecessors(current.Collection, "live", dropped))
-	history, readError := newAliasHistory(f.source.router), errors.New("injected failure")
+	history, readError := newAliasHistory(f.source.router, nil), errors.New("injected failure")
 	f.source.router.readRecord = func(_ context.Context, collectionID uint64) (*seguepb.CollectionRecord, error) {
 		return dropped[collectionID-10], readError
 	}
@@ -96,7 +96,7 @@ func TestProxyThatStartsAfterTheDropOfAFormerTargetReadsItsRecord(t *testing.T) 
 
 func TestRenamedCollectionIsAFormerTargetOfItsPreviousName(t *testing.T) {
 	f := newNameFixture(t)
-	history := newAliasHistory(f.source.router)
+	history := newAliasHistory(f.source.router, nil)
 	f.moveAlias(2, map[string]uint64{"previous": 1, "first": 2}, 1)
 	targets := listTargets(t, history, history.routes.table.Load().byName["first"])
 	require.Len(t, targets, 1)

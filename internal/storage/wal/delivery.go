@@ -44,21 +44,23 @@ func (c *Client) ForgetRequestPrefix(request *Request) {
 	go func() {
 		defer c.unsentNoticeCount.Add(-1)
 		if !c.sendBatchedNotice(c.ctx, notice) {
-			c.SendNotice(c.ctx, notice)
+			_ = c.SendNotice(c.ctx, notice) // A missing notice only causes a refusal.
 		}
 	}()
 }
 
-// SendNotice adds the ID of a request without records to its log, unless that fails. It takes ownership of notice.
-func (c *Client) SendNotice(ctx context.Context, notice *Request) {
+// SendNotice adds the ID of a request without records to its log. It takes ownership of notice.
+func (c *Client) SendNotice(ctx context.Context, notice *Request) error {
 	// The token shows the owner's term to runNoticeReplay. The owner does not check it.
-	if c.AcquireToken(ctx, notice) != nil {
-		return
+	if err := c.AcquireToken(ctx, notice); err != nil {
+		return err
 	}
 	notice.operation = operationNotice
-	if _, err := c.AppendIf(ctx, notice); err == nil {
+	_, err := c.AppendIf(ctx, notice)
+	if err == nil {
 		c.getLog(notice.Log).retainNotice(notice)
 	}
+	return err
 }
 
 // waitForUnsentNotices keeps a planned stop from leaving its last writes without notices.
@@ -178,7 +180,8 @@ func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 	if !t.isAdmittingLocked() {
 		return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER}
 	}
-	if _, isKnown := t.requests.findRequest(id, false); !isKnown {
+	// A lookup by prefix returns the latest marker of a key, so one that another has displaced is logged again.
+	if t.requests.byPrefix[requestIDPrefix(id[:])].id != id {
 		if len(t.unloggedNotices) == 0 {
 			t.noticeTimer.Reset(noticeCommitDelay)
 		}

@@ -46,7 +46,7 @@ func (l *logClient) runNoticeReplay() {
 		var lost []*Request
 		lost, hasNotices = l.recentNotices.takeLostNotices(token.GetTerm(), checkTime)
 		for _, notice := range lost {
-			l.SendNotice(l.ctx, &Request{Log: notice.Log, ID: notice.ID, CollectionID: notice.CollectionID})
+			_ = l.SendNotice(l.ctx, &Request{Log: notice.Log, ID: notice.ID, CollectionID: notice.CollectionID})
 		}
 	}
 }

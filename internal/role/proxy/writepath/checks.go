@@ -72,7 +72,7 @@ func (o *writeOperation) checkExcludedContent(ctx context.Context) error {
 	var lookups sync.WaitGroup
 	for index, log := range logs {
 		lookups.Go(func() {
-			errs[index] = o.findExcludedContent(ctx, wal.Request{Log: log, CollectionID: o.template.CollectionID})
+			errs[index] = o.findExcludedContent(ctx, log)
 		})
 	}
 	lookups.Wait()
@@ -146,14 +146,10 @@ func (o *writeOperation) listPossibleMatches(
 	return slices.Compact(remainingLogs)
 }
 
-// findExcludedContent is checkExcludedContent for the log of lookup.
-func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Request) error {
-	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
+// findExcludedContent is checkExcludedContent for one log.
+func (o *writeOperation) findExcludedContent(ctx context.Context, log uint32) error {
 	for _, hash := range o.request.ExcludedContentHashes {
-		// The ID of a part would end its reservation.
-		lookup.ID = chunk.RequestID{}
-		binary.LittleEndian.PutUint64(lookup.ID[:wal.RequestIDPrefixBytes], hash)
-		isLogged, err := o.logs.HasRequestPrefix(ctx, &lookup)
+		isLogged, err := o.hasEqualWrite(ctx, log, hash)
 		if err != nil {
 			return err
 		}
@@ -162,6 +158,21 @@ func (o *writeOperation) findExcludedContent(ctx context.Context, lookup wal.Req
 		}
 	}
 	return nil
+}
+
+// hasEqualWrite reports whether log has a request that counts for this write, and whose ID starts with prefix.
+func (o *writeOperation) hasEqualWrite(ctx context.Context, log uint32, prefix uint64) (bool, error) {
+	lookup := o.makePrefixLookup(log, prefix)
+	lookup.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
+	if !o.request.IgnoresDeliveryNotices {
+		return o.logs.HasRequestPrefix(ctx, lookup)
+	}
+	isLogged, err := o.logs.FindRequest(ctx, lookup)
+	if isLogged {
+		// This waits for the end of a concurrent equal write, after which the caller can find its rows in effect.
+		_, err = o.logs.HasRequestPrefix(ctx, lookup)
+	}
+	return isLogged && err == nil, err
 }
 
 // deleteAfterRead is writeAfterRead, but logs the content hash of a keyed delete also if no row matches. Otherwise a
@@ -211,10 +222,18 @@ func (o *writeOperation) forgetContentAfterDelivery(ctx context.Context) (finish
 	return func() {
 		var requests []wal.Request
 		for _, part := range o.parts {
-			if part.isLogged || part.request.MayBeLogged {
+			mayBeLogged := part.isLogged || part.request.MayBeLogged
+			if mayBeLogged {
 				requests = append(requests, wal.Request{
 					Log: part.request.Log, ID: o.template.ID, CollectionID: o.template.CollectionID,
 				})
+			}
+			switch {
+			case part.announcedID == chunk.RequestID{}:
+			case mayBeLogged:
+				requests = append(requests, *o.makeAnnouncement(part))
+			default:
+				logs.ForgetRequestPrefix(o.makeAnnouncement(part))
 			}
 		}
 		written <- requests
@@ -242,6 +261,12 @@ func (o *writeOperation) findEarlierAttempt(ctx context.Context) error {
 	}
 	if !o.template.IsResendable || !schema.CoversHashSpace(shards) {
 		return milvusapi.ErrWriteNotFound
+	}
+	if revocation := o.request.Revocation; revocation != nil {
+		revoke := func() error { return o.revokeTokens(ctx, listLogs(o.request.Collection)) }
+		if err := revocation.RevokeOnce(ctx, revoke); err != nil {
+			return err
+		}
 	}
 	for index, rows := range splitRows(shards, o.request.Rows.Keys()) {
 		log := shards[index].GetLog()

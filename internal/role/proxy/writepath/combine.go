@@ -165,7 +165,8 @@ func listConfirmedWrites(writes []*queuedWrite) []*queuedWrite {
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(write.ctx, successorConfirmTimeout)
 			defer cancel()
-			if write.operation.confirmCaller(ctx) == nil {
+			if o := write.operation; o.confirmCaller(ctx) == nil &&
+				o.announceAttempt(ctx, o.listUnloggedParts()...) == nil {
 				confirmed[index] = write
 			}
 		})

@@ -55,10 +55,10 @@ func (e *rowEncoder) encodeRows(selection []shardRows) (encodedRows, error) {
 	return encoded, nil
 }
 
-func (o *writeOperation) acquireCodec(ctx context.Context) (codec record.Codec, err error) {
-	generation, err := o.config.AcquireGeneration(ctx)
+func (w *Writer) acquireCodec(ctx context.Context) (codec record.Codec, err error) {
+	generation, err := w.config.AcquireGeneration(ctx)
 	if err == nil {
-		codec, err = o.config.Codecs.FindForGeneration(generation)
+		codec, err = w.config.Codecs.FindForGeneration(generation)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wal.ErrNotLogged, err)

@@ -50,6 +50,9 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 		if err := o.acquireTokens(ctx, parts...); err != nil {
 			return err
 		}
+		if err := o.announceAttempt(ctx, parts...); err != nil {
+			return err
+		}
 		keys := o.selectUnloggedKeys()
 		if err = o.readKeys(ctx, &keys); err == nil {
 			if head != nil && o.request.Collection == original {

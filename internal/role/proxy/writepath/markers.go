@@ -34,7 +34,11 @@ func (o *writeOperation) checkKeyReuse(ctx context.Context) error {
 // FindCall implements milvusapi.ResendBackend.
 func (w *Writer) FindCall(ctx context.Context, request *milvusapi.WriteRequest, formerName string) (bool, error) {
 	operation := newWriteOperation(w, request)
-	err := operation.checkMarkers(ctx, listLogs(request.Collection), formerName)
+	logs := listLogs(request.Collection)
+	if formerName == "" {
+		logs = operation.listPossibleMatches(ctx, logs, request.CallHash)
+	}
+	err := operation.checkMarkers(ctx, logs, formerName)
 	if errors.Is(err, milvusapi.ErrKeyReused) {
 		return true, nil
 	}
@@ -60,9 +64,7 @@ func (o *writeOperation) checkMarker(ctx context.Context, log uint32, formerName
 	if slices.Contains(o.request.ExcludedContentHashes, prefix) {
 		return nil
 	}
-	write := o.makePrefixLookup(log, prefix)
-	write.NeedsDeliveryNotice = o.request.NeedsDeliveryNotice
-	isLogged, err := o.logs.HasRequestPrefix(ctx, write)
+	isLogged, err := o.hasEqualWrite(ctx, log, prefix)
 	if isLogged {
 		return milvusapi.ErrKeyReused
 	}

@@ -82,3 +82,41 @@ func TestUnkeyedCallIsFoundOnlyUntilItsDeliveryNotice(t *testing.T) {
 	w.logs.ForgetRequestPrefix(&wal.Request{Log: log, ID: chunk.RequestID{9}, CollectionID: f.Collection.Collection.Id})
 	assert.False(t, f.findCall(w, 5, true))
 }
+
+func TestKeyIsUsedOnceAfterRefusedAttemptsWithSeveralContents(t *testing.T) {
+	f := startLogFixture(t)
+	f.Collection = writetest.MakeCollection(1)
+	w, unlisted := f.addWriter(), writetest.MakeCollection(1)
+	unlisted.Name = "unlisted"
+	for key := int64(1); key <= 3; key++ {
+		request := f.makeMarkedUpsert(5, key)
+		request.Collection = unlisted
+		_, err := w.Write(t.Context(), request)
+		require.ErrorIs(t, err, milvusapi.ErrStaleName)
+	}
+	for index, expected := range []error{nil, milvusapi.ErrKeyReused, milvusapi.ErrKeyReused} {
+		_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, int64(index+1)))
+		require.ErrorIs(t, err, expected)
+	}
+	assert.True(t, f.findCall(w, 5, false))
+}
+
+func TestKeyedAttemptInTransitIsNotLoggedAfterALookupWithARevocation(t *testing.T) {
+	f := startLogFixture(t)
+	isAbandoned := false
+	w := newTestWriter(&delayedLogs{f.AddClient(), func() {
+		lookup := f.makeMarkedUpsert(5, 7)
+		lookup.Revocation, isAbandoned = milvusapi.NewTokenRevocation(), true
+		_, err := f.addWriter().FindWrite(t.Context(), lookup, "")
+		assert.ErrorIs(t, err, milvusapi.ErrWriteNotFound)
+	}}, 2)
+	w.confirmCaller = func(context.Context) error {
+		if isAbandoned {
+			return context.Canceled
+		}
+		return nil
+	}
+	_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 7))
+	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
+	assert.Zero(t, f.ReadValue(7))
+}

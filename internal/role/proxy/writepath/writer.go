@@ -36,6 +36,7 @@ type LogAppender interface {
 	AppendChain(ctx context.Context, head *wal.Request, successors []*wal.Request) (loggedCount int)
 	ReserveKeys(ctx context.Context, request *wal.Request) error
 	ReleaseKeys(request *wal.Request)
+	SendNotice(ctx context.Context, notice *wal.Request) error
 	ForgetRequestPrefix(request *wal.Request)
 	AnnouncePendingResponse(request *wal.Request, isPending func() bool)
 	FindRequest(ctx context.Context, request *wal.Request) (bool, error)
@@ -68,6 +69,7 @@ type Metrics struct {
 type Writer struct {
 	logs          LogAppender
 	confirmCaller func(context.Context) error
+	hasSentGoAway func(context.Context) bool
 	config        Config
 	admission     *writeAdmission
 	directives    node.Freshness
@@ -77,7 +79,7 @@ type Writer struct {
 // NewWriter returns the Writer of one proxy.
 func NewWriter(config Config) *Writer {
 	return &Writer{
-		logs: config.Logs, confirmCaller: unary.ConfirmCaller, config: config,
+		logs: config.Logs, confirmCaller: unary.ConfirmCaller, hasSentGoAway: unary.HasSentGoAway, config: config,
 		admission: newWriteAdmission(config.MaxWriteBytes),
 		keyQueues: keyQueues{timeout: keyQueueTimeout, byKey: map[queueKey]keyEntry{}},
 	}

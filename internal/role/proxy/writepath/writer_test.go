@@ -254,3 +254,5 @@ func (*memoryLogs) FindRequest(context.Context, *wal.Request) (bool, error) { re
 func (*memoryLogs) AnnouncePendingResponse(*wal.Request, func() bool) {}
 
 func (*memoryLogs) AppendChain(context.Context, *wal.Request, []*wal.Request) int { return 0 }
+
+func (*memoryLogs) SendNotice(context.Context, *wal.Request) error { return nil }
