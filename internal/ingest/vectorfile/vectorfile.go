@@ -76,6 +76,9 @@ func newFvecsReader(file io.ReaderAt, size int64) (*Reader, error) {
 	return reader, nil
 }
 
+// IsUint8 reports whether each component is an unsigned byte.
+func (r *Reader) IsUint8() bool { return r.element.kind == 'u' && r.element.size == 1 }
+
 // ReadRows returns the rows [first, first+count), concatenated and rounded to float32. Errors count rows from 1.
 func (r *Reader) ReadRows(first int64, count int) ([]float32, error) {
 	if r.isColumnMajor {

@@ -92,9 +92,14 @@ func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, row in
 			return nil
 		}
 	case *array.List:
+		start, end := values.ValueOffsets(row)
 		if dataType == schema.TypeVector && arrow.IsFloating(values.ListValues().DataType().ID()) {
-			start, end := values.ValueOffsets(row)
 			return appendArrowVector(output, values.ListValues(), int(start), int(end))
+		}
+		elements, isUint8 := values.ListValues().(*array.Uint8)
+		if isUint8 && elements.NullN() == 0 && b.isByteForm(output.field, int(end-start)) {
+			output.values.Append(column.Cast[byte](decodeByteForm(b, output.field, elements.Uint8Values()[start:end])))
+			return nil
 		}
 	}
 	text, err := formatArrowValue(nil, values, row)

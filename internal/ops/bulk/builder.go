@@ -21,6 +21,8 @@ type target struct {
 // and then calls finishRow.
 type rowBuilder struct {
 	schema *seguepb.Schema
+	// storedSchema is the collection's, of which schema is the widenSchema.
+	storedSchema *seguepb.Schema
 	// rows has an empty key column if generatesKeys is set.
 	rows column.Batch
 	// rowNumbers has RowError.Row of each finished row.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -144,8 +145,10 @@ type collection struct {
 	description *milvuspb.DescribeCollectionResponse
 	schema      *seguepb.Schema
 	key         *seguepb.Field
-	// partitionNames, unless it is empty, selects the rows that are read.
-	partitionNames []string
+	// partitionName, unless it is empty, selects the rows that are read.
+	partitionName string
+	// allPartitions, unless it is nil, is the latest list of the partitions of an export of all.
+	allPartitions atomic.Pointer[partitionList]
 }
 
 func (c *collection) getMetric(fieldName string) string {

@@ -54,7 +54,7 @@ func (s *columnSource) addColumn(name string, file *os.File) error {
 		described.dataType, rowCount = dataTypesByKind[scalars.GetKind()], scalars.RowCount
 	} else if err == nil {
 		if vectors, err = vectorfile.NewReader(vectorfile.NumPy, file, info.Size()); err == nil {
-			described.dimension, rowCount = vectors.Dimension, vectors.RowCount
+			described.dimension, described.mayBeBytes, rowCount = vectors.Dimension, vectors.IsUint8(), vectors.RowCount
 		}
 	}
 	if err != nil {
@@ -105,7 +105,7 @@ func (s *columnSource) readChunk(byteCount int) (chunk, error) {
 			rowNumber := firstRow + int64(row) + 1
 			for index, described := range s.columns {
 				if dimension := described.dimension; dimension > 0 {
-					err = builder.appendNamedVector(described.name, vectors[index][row*dimension:][:dimension])
+					err = builder.appendNamedVector(described, vectors[index][row*dimension:][:dimension])
 				} else {
 					err = builder.appendNamedScalar(described, texts[index][row])
 				}
@@ -121,16 +121,19 @@ func (s *columnSource) readChunk(byteCount int) (chunk, error) {
 	}}, nil
 }
 
-func (b *rowBuilder) appendNamedVector(name string, vector []float32) error {
-	output, err := b.findTarget(name)
+func (b *rowBuilder) appendNamedVector(described inputColumn, vector []float32) error {
+	output, err := b.findTarget(described.name)
 	if err != nil {
 		return err
 	}
 	if output == nil || output.field.GetType() != schema.TypeVector {
 		return fmt.Errorf(
 			"column %q has two axes, and the collection has no such vector field; see --rename and --ignore",
-			name,
+			described.name,
 		)
+	}
+	if described.mayBeBytes && b.isByteForm(output.field, len(vector)) {
+		vector = decodeByteForm(b, output.field, vector)
 	}
 	if err := checkDimension(output.field, len(vector)); err != nil {
 		return newFieldError(output.field, err)

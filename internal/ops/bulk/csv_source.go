@@ -2,13 +2,11 @@ package bulk
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -21,11 +19,7 @@ import (
 // unnamedColumnPrefix precedes the number of a column with an empty header.
 const unnamedColumnPrefix = "__column_"
 
-var (
-	// numberPattern is JSON's. So "007" and "+1" stay text.
-	numberPattern    = regexp.MustCompile(`^-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?$`)
-	fieldNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
-)
+var fieldNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
 
 // csvRow is a record that is not empty, and its first line.
 type csvRow struct {
@@ -37,7 +31,9 @@ type csvRow struct {
 type csvSource struct {
 	options *ImportOptions
 	text    *textFile
-	reader  *csv.Reader
+	reader  *recordReader
+	// cellCount is that of the header.
+	cellCount int
 	// columns describes the cells at cellIndexes.
 	columns     []inputColumn
 	cellIndexes []int
@@ -47,17 +43,17 @@ type csvSource struct {
 	next csvRow
 }
 
-func newCSVSource(file inputFile, size int64, delimiter rune, options *ImportOptions) (*csvSource, error) {
+func newCSVSource(file inputFile, size int64, format Format, options *ImportOptions) (*csvSource, error) {
 	text, err := openTextFile(file, size)
 	if err != nil {
 		return nil, err
 	}
-	lines, err := normalizeLineEnds(text)
-	if err != nil {
-		return nil, err
+	delimiter := cmp.Or(options.Delimiter, map[Format]rune{CSV: ',', TSV: '\t'}[format])
+	s := &csvSource{
+		options: options,
+		text:    text,
+		reader:  newRecordReader(text.Reader, delimiter, format == TSV && delimiter == '\t'),
 	}
-	s := &csvSource{options: options, text: text, reader: csv.NewReader(lines)}
-	s.reader.Comma = delimiter
 	if err := s.readRow(); err != nil || s.next.cells == nil {
 		return s, explainHeaderError(err)
 	}
@@ -92,7 +88,7 @@ func newCSVSource(file inputFile, size int64, delimiter rune, options *ImportOpt
 }
 
 func explainHeaderError(err error) error {
-	if errors.Is(err, csv.ErrQuote) || errors.Is(err, csv.ErrBareQuote) {
+	if errors.Is(err, errCSVQuote) {
 		return fmt.Errorf("%w; if the file has another separator, pass it as --delimiter", err)
 	}
 	return err
@@ -101,27 +97,23 @@ func explainHeaderError(err error) error {
 // readRow skips the records whose cells are all empty.
 func (s *csvSource) readRow() error {
 	for {
-		cells, err := s.reader.Read()
+		row, err := s.reader.readRecord()
 		if s.next = (csvRow{}); errors.Is(err, io.EOF) {
 			return nil
-		}
-		hasValue := slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
-		hasOtherWidth := errors.Is(err, csv.ErrFieldCount)
-		switch {
-		case err != nil && !hasOtherWidth:
+		} else if err != nil {
 			return fmt.Errorf("invalid CSV: %w", err)
-		case !hasValue:
+		}
+		if !slices.ContainsFunc(row.cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
 			continue
 		}
-		line, _ := s.reader.FieldPos(0)
-		if hasOtherWidth {
+		if s.cellCount = cmp.Or(s.cellCount, len(row.cells)); len(row.cells) != s.cellCount {
 			return &RowError{
-				int64(line),
+				row.number,
 				fmt.Errorf("the row has %d values, and the first line has %d; that line must be "+
-					"the header, and a value with the separator needs quotes", len(cells), s.reader.FieldsPerRecord),
+					"the header, and a value with the separator needs quotes", len(row.cells), s.cellCount),
 			}
 		}
-		s.next = csvRow{int64(line), cells}
+		s.next = row
 		return s.checkRow()
 	}
 }
@@ -156,82 +148,21 @@ func trimCell(cell string) string {
 	return cell
 }
 
-// inferCellType returns the narrowest type that holds the value of a cell, or DataType_None for a missing one.
-func inferCellType(cell string) schemapb.DataType {
-	switch cell = trimCell(cell); {
-	case cell == "":
-		return schemapb.DataType_None
-	case strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false"):
-		return schemapb.DataType_Bool
-	case cell[0] == '{' || cell[0] == '[':
-		if isValidJSON(cell) {
-			return schemapb.DataType_JSON
-		}
-	case !numberPattern.MatchString(cell):
-	case !strings.ContainsAny(cell, ".eE"):
-		if _, err := strconv.ParseInt(cell, 10, 64); err == nil {
-			return schemapb.DataType_Int64
-		}
-	default:
-		if _, err := strconv.ParseFloat(cell, 64); err == nil {
-			return schemapb.DataType_Double
-		}
-	}
-	return schemapb.DataType_VarChar
-}
-
-// csvColumnType is the type of a column in all files so far.
-type csvColumnType struct {
-	dataType schemapb.DataType
-	// hasLongInteger is set if a Double might round an integer of the column.
-	hasLongInteger bool
-	// hasText is set if a cell is not blank.
-	hasText bool
-}
-
-// getDataType returns VarChar for a column that has only missingValueMarkers, since NA is also a country code.
-func (t *csvColumnType) getDataType() schemapb.DataType {
-	if t.dataType == schemapb.DataType_None && t.hasText {
-		return schemapb.DataType_VarChar
-	}
-	return t.dataType
-}
-
-func (t *csvColumnType) addCell(cell string) {
-	if t.dataType == schemapb.DataType_VarChar {
-		return
-	}
-	cellType := inferCellType(cell)
-	t.hasText = t.hasText || strings.TrimSpace(cell) != ""
-	t.hasLongInteger = t.hasLongInteger || cellType == schemapb.DataType_Int64 && len(cell) > maxDoubleDigits
-	isNumber := func(dataType schemapb.DataType) bool {
-		return dataType == schemapb.DataType_Int64 || dataType == schemapb.DataType_Double
-	}
-	switch {
-	case cellType == schemapb.DataType_None || cellType == t.dataType:
-	case t.dataType == schemapb.DataType_None:
-		t.dataType = cellType
-	case isNumber(cellType) && isNumber(t.dataType) && !t.hasLongInteger:
-		t.dataType = schemapb.DataType_Double
-	default:
-		t.dataType = schemapb.DataType_VarChar
-	}
-}
-
 // inferTypes reads the remaining rows into options.csvTypes. So a column has one type in every row of every file.
 func (s *csvSource) inferTypes(checkCanceled func() error) error {
-	types := make([]*csvColumnType, len(s.columns))
-	for position, described := range s.columns {
-		types[position] = cmp.Or(s.options.csvTypes[described.name], &csvColumnType{})
-		s.options.csvTypes[described.name] = types[position]
-	}
+	kinds := make([]cellKinds, len(s.columns))
 	for s.hasNextRow() {
 		for position, index := range s.cellIndexes {
-			types[position].addCell(s.next.cells[index])
+			if kinds[position]&textCell == 0 {
+				kinds[position] |= classifyCell(s.next.cells[index])
+			}
 		}
 		if err := cmp.Or(s.readRow(), checkCanceled()); err != nil {
 			return err
 		}
+	}
+	for position, described := range s.columns {
+		s.options.csvTypes[described.name] |= kinds[position]
 	}
 	return nil
 }
@@ -239,11 +170,10 @@ func (s *csvSource) inferTypes(checkCanceled func() error) error {
 // applyCSVTypes follows inferTypes of every file. A column whose name no field can have stays a dynamic key.
 func (o *ImportOptions) applyCSVTypes(columns []inputColumn) {
 	for index, described := range columns {
-		if inferred := o.csvTypes[described.name]; inferred != nil && fieldNamePattern.MatchString(described.name) {
-			columns[index].dataType = inferred.getDataType()
-			if described.name == o.chooseKeyName(columns) && inferred.dataType != schemapb.DataType_Int64 &&
-				inferred.dataType != schemapb.DataType_Double {
-				columns[index].dataType = schemapb.DataType_VarChar
+		if kinds, isCSV := o.csvTypes[described.name]; isCSV && fieldNamePattern.MatchString(described.name) {
+			columns[index].dataType = kinds.getDataType()
+			if described.name == o.chooseKeyName(columns) {
+				columns[index].dataType = kinds.getKeyType()
 			}
 		}
 	}
@@ -324,7 +254,7 @@ func (s *csvSource) appendCell(builder *rowBuilder, name, cell string) error {
 	case output.field.GetType() == schema.TypeJSON:
 		err = fmt.Errorf("the value is %.64q, expected JSON", cell)
 	default:
-		err = builder.appendJSONValue(output, formatCell(cell, inferCellType(cell)))
+		err = builder.appendJSONValue(output, formatCell(cell, classifyCell(cell).getDataType()))
 	}
 	if err != nil {
 		return newFieldError(output.field, err)

@@ -160,6 +160,8 @@ type inputColumn struct {
 	dimension int
 	// isEncoded is set if that list is a string or a struct.
 	isEncoded bool
+	// mayBeBytes is set for uint8 values in a layout of pymilvus's bulk writer.
+	mayBeBytes bool
 }
 
 // inferDefinition returns a collection for a file without a stored definition.
@@ -183,6 +185,9 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 			if field, hasKeys = key, true; input.dataType == schemapb.DataType_VarChar {
 				key.DataType = input.dataType
 			}
+		case slices.Contains(vectorNames, input.name) && input.mayBeBytes:
+			return nil, fmt.Errorf("infer the schema: the uint8 values of column %q may be components, or the bytes "+
+				"of 16-bit or binary vectors; create the collection first, with the vector's type and dimension", input.name)
 		case slices.Contains(vectorNames, input.name):
 			field.DataType, field.Nullable = schemapb.DataType_FloatVector, false
 			field.TypeParams = []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(input.dimension)}}

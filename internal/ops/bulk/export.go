@@ -228,7 +228,7 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 			expectedRowCount = max(count, 1)
 		}
 	}
-	if len(source.partitionNames) == 1 {
+	if source.partitionName != "" {
 		rowCount, err := c.countRows(ctx, source, "")
 		if err != nil {
 			return err

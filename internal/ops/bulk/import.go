@@ -69,8 +69,8 @@ type ImportOptions struct {
 	Observer     Observer
 
 	chunkBytes int
-	// csvTypes has the type of each CSV column, by field name.
-	csvTypes map[string]*csvColumnType
+	// csvTypes has the forms of the values of each CSV column, by field name.
+	csvTypes map[string]cellKinds
 	// isNameFound has an entry for each column of Renames and Ignored.
 	isNameFound map[string]*atomic.Bool
 }
@@ -110,6 +110,10 @@ type importer struct {
 	layouts          []layout
 	partitionsByPath map[string][]partition
 	remote           *remoteFiles
+	// pathDepths has the number of directories between each path and the argument that has led to it.
+	pathDepths map[string]int
+	// checkedDirectories has those that checkOutsideTable has examined.
+	checkedDirectories map[string]bool
 	// columnPaths has each set of NumPy columns, by its first path.
 	columnPaths map[string][]string
 	// scalarPaths records for each examined NumPy file whether it has one axis.
@@ -150,7 +154,8 @@ func Import(
 		return 0, err
 	}
 	i.inspectedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
-	i.columnPaths, i.scalarPaths, options.csvTypes = map[string][]string{}, map[string]bool{}, map[string]*csvColumnType{}
+	i.columnPaths, i.scalarPaths, options.csvTypes = map[string][]string{}, map[string]bool{}, map[string]cellKinds{}
+	i.pathDepths, i.checkedDirectories = map[string]int{}, map[string]bool{}
 	i.remote = &remoteFiles{options.OpenBucket, map[string]objstore.Store{}, map[string]int64{}}
 	if err := i.expandPaths(ctx); err != nil {
 		return 0, err
@@ -243,7 +248,7 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
 			builder := newRowBuilder(fileSchema, !hasKeys)
-			builder.partitions = file.partitions
+			builder.partitions, builder.storedSchema = file.partitions, i.collection.schema
 			err := next.decodeRows(builder)
 			if err == nil {
 				err = narrowRows(i.collection.schema, builder.rows, builder.rowNumbers)
@@ -337,7 +342,7 @@ func (i *importer) upsertRows(ctx context.Context, request *milvuspb.UpsertReque
 		// Another client can write a key after this import has read it.
 		ctx = metadata.AppendToOutgoingContext(ctx, milvusapi.KeepStoredRowsHeader, "true")
 	}
-	_, err := callWithRetry(ctx, i.client, i.client.service.Upsert, request)
+	_, err := callWithRetry(ctx, i.client, limitResends(i.client.service), request)
 	switch {
 	case isAlreadyExists(err):
 		return fmt.Errorf("another write has stored other values under a key that this import has assigned; %s",

@@ -50,7 +50,6 @@ func (c *client) queryRange(
 ) ([]*schemapb.FieldData, *schemapb.ScalarField, error) {
 	request := &milvuspb.QueryRequest{
 		CollectionName:   source.description.GetCollectionName(),
-		PartitionNames:   source.partitionNames,
 		OutputFields:     []string{outputField},
 		ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
 		QueryParams: []*commonpb.KeyValuePair{
@@ -72,7 +71,7 @@ func (c *client) queryRange(
 	addCondition("<=", "at_most", keys.atMost)
 	addCondition("in", "listed", keys.listed)
 	request.Expr = strings.Join(conditions, " and ")
-	response, err := callWithRetry(ctx, c, c.service.Query, request)
+	response, err := c.queryPartitions(ctx, source, request)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read collection %q: %w", request.CollectionName, err)
 	}

@@ -156,7 +156,7 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 			}
 			if isList {
 				start, end := firstRow.(*array.List).ValueOffsets(0)
-				described.dimension = int(end - start)
+				described.dimension, described.mayBeBytes = int(end-start), list.Elem().ID() == arrow.UINT8
 			} else if text, err := formatArrowValue(nil, firstRow, 0); err == nil {
 				described.describeEncodedVector(string(text))
 			}

@@ -25,29 +25,41 @@ type partition struct {
 	text string
 }
 
-// findPartitions returns the partitions of the directories that directly contain a file, from the outermost on.
-func findPartitions(path string, options *ImportOptions) ([]partition, error) {
+// findPartitions returns the partitions of the directories above a file, from the outermost on. It ends at the first
+// other directory that is not among the innermost depth ones.
+func findPartitions(path string, depth int, options *ImportOptions) ([]partition, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
 	var partitions []partition
-	for directory := filepath.Dir(absolutePath); ; directory = filepath.Dir(directory) {
+	for directory := filepath.Dir(absolutePath); ; directory, depth = filepath.Dir(directory), depth-1 {
 		escapedName, escapedText, isPartition := strings.Cut(filepath.Base(directory), "=")
 		if !isPartition || escapedName == "" {
+			if depth > 0 {
+				continue
+			}
 			slices.Reverse(partitions)
 			return partitions, nil
 		}
 		columnName, nameError := url.PathUnescape(escapedName)
 		text, textError := url.PathUnescape(escapedText)
 		name, isUsed := options.mapName(columnName)
+		inner := slices.IndexFunc(partitions, func(other partition) bool { return other.name == name })
 		switch err := errors.Join(nameError, textError); {
 		case !isUsed:
 		case err != nil:
 			return nil, fmt.Errorf("partition directory %q: %w; see --ignore", filepath.Base(directory), err)
 		case !utf8.ValidString(name) || !utf8.ValidString(text):
 			return nil, fmt.Errorf("partition directory %q is not valid UTF-8; see --ignore", filepath.Base(directory))
-		default:
+		case inner >= 0 && partitions[inner].text != text:
+			return nil, fmt.Errorf(
+				"the directories give %q the values %q and %q; see --ignore",
+				name,
+				text,
+				partitions[inner].text,
+			)
+		case inner < 0:
 			partitions = append(partitions, partition{inputColumn{name: name}, text})
 		}
 	}
@@ -55,10 +67,10 @@ func findPartitions(path string, options *ImportOptions) ([]partition, error) {
 
 // listPartitions returns the partitions of each of options.Paths. A column has one type for all files: a number or
 // a boolean if each value reads back as its text, and otherwise a string.
-func listPartitions(options *ImportOptions) (map[string][]partition, error) {
+func listPartitions(options *ImportOptions, pathDepths map[string]int) (map[string][]partition, error) {
 	partitionsByPath, types := map[string][]partition{}, map[string]schemapb.DataType{}
 	for _, path := range options.Paths {
-		partitions, err := findPartitions(path, options)
+		partitions, err := findPartitions(path, pathDepths[path], options)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

@@ -19,8 +19,8 @@ import (
 
 const successMarker = "_SUCCESS"
 
-// tableDirectories mark the table formats whose directories also hold replaced and deleted rows.
-var tableDirectories = map[string]string{"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+// directoryMarkerSuffix ends the name of the empty object that Amazon EMR stores for a directory.
+const directoryMarkerSuffix = "_$folder$"
 
 var digitsPattern = regexp.MustCompile(`[0-9]+`)
 
@@ -30,8 +30,18 @@ func (i *importer) expandPaths(ctx context.Context) error {
 	var paths []string
 	for _, argument := range i.options.Paths {
 		expanded, err := i.listArgument(ctx, argument)
+		directory := strings.TrimSuffix(argument, "/") + "/"
+		if slices.Equal(expanded, []string{argument}) {
+			directory, _ = filepath.Split(argument)
+		}
+		if err == nil {
+			err = i.checkOutsideTable(ctx, directory)
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", argument, err)
+		}
+		for _, path := range expanded {
+			i.pathDepths[path] = max(i.pathDepths[path], strings.Count(strings.TrimPrefix(path, directory), "/"))
 		}
 		paths = append(paths, expanded...)
 	}
@@ -57,8 +67,9 @@ func (i *importer) listArgument(ctx context.Context, argument string) ([]string,
 		return i.remote.listObjects(ctx, argument)
 	}
 	if info, err := os.Stat(argument); err != nil || !info.IsDir() {
-		// A shell pattern also matches the marker.
-		if err == nil && filepath.Base(argument) == successMarker {
+		// A shell pattern also matches the markers.
+		if err == nil &&
+			(filepath.Base(argument) == successMarker || strings.HasSuffix(argument, directoryMarkerSuffix)) {
 			return nil, nil
 		}
 		return []string{argument}, nil
@@ -80,20 +91,11 @@ func (i *importer) listArgument(ctx context.Context, argument string) ([]string,
 // that starts with "_" or "." does not, unless it is that of a partition. Numbers within names are ordered by value.
 func selectDataFiles(prefix string, names []string) (paths []string, err error) {
 	for _, name := range names {
+		if err := checkNoTableMarker(name); err != nil {
+			return nil, err
+		}
 		components := strings.Split(name, "/")
 		for index, component := range components {
-			table := tableDirectories[component]
-			if strings.HasSuffix(component, ".metadata.json") {
-				table = "Iceberg"
-			}
-			if table != "" {
-				return nil, fmt.Errorf(
-					"%s belongs to a %s table, whose files include replaced rows; write the table as "+
-						"plain Parquet first",
-					name,
-					table,
-				)
-			}
 			marker := strings.Join(append(components[:index:index], successMarker), "/")
 			if component == "_temporary" && !slices.Contains(names, marker) {
 				return nil, fmt.Errorf(
@@ -104,7 +106,7 @@ func selectDataFiles(prefix string, names []string) (paths []string, err error) 
 			}
 		}
 		isHidden := func(component string) bool {
-			return strings.HasPrefix(component, ".") ||
+			return strings.HasPrefix(component, ".") || strings.HasSuffix(component, directoryMarkerSuffix) ||
 				strings.HasPrefix(component, "_") && !strings.Contains(component, "=")
 		}
 		// A NumPy file has the name of its field.

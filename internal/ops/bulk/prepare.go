@@ -23,7 +23,7 @@ const metricKey = "metric_type"
 // inspectInputs opens each file, so that an absent one, a damaged header or a wrong checksum stops the import
 // before its first change.
 func (i *importer) inspectInputs(ctx context.Context) (err error) {
-	if i.partitionsByPath, err = listPartitions(i.options); err != nil {
+	if i.partitionsByPath, err = listPartitions(i.options, i.pathDepths); err != nil {
 		return err
 	}
 	hasJSONLines := false

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,9 +63,15 @@ func (r *remoteFiles) listObjects(ctx context.Context, url string) ([]string, er
 	directory := strings.TrimSuffix(url, "/") + "/"
 	bucketURL := strings.TrimSuffix(strings.TrimSuffix(url, key), "/") + "/"
 	var names []string
+	isDirectory := func(object objstore.ObjectInfo) bool {
+		index, _ := slices.BinarySearchFunc(objects, object.Key+"/", func(other objstore.ObjectInfo, key string) int {
+			return strings.Compare(other.Key, key)
+		})
+		return object.SizeBytes == 0 && index < len(objects) && strings.HasPrefix(objects[index].Key, object.Key+"/")
+	}
 	for _, object := range objects {
-		// A console creates an empty object for each directory.
-		if strings.HasSuffix(object.Key, "/") {
+		// A console or a file system driver creates an empty object for each directory.
+		if strings.HasSuffix(object.Key, "/") || isDirectory(object) {
 			continue
 		}
 		r.sizes[bucketURL+object.Key] = object.SizeBytes

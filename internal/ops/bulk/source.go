@@ -130,8 +130,7 @@ func openInput(paths []string, partitions []partition, options *ImportOptions) (
 	case format == JSONLines:
 		opened.source, err = newJSONSource(file, opened.size, findDefinitionPath(paths[0]), options)
 	case format.isDelimited():
-		delimiter := cmp.Or(options.Delimiter, map[Format]rune{CSV: ',', TSV: '\t'}[format])
-		opened.source, err = newCSVSource(file, opened.size, delimiter, options)
+		opened.source, err = newCSVSource(file, opened.size, format, options)
 	default:
 		opened.hasOnlyVectors = true
 		opened.source, err = newVectorSource(vectorfile.Format(format), file, opened.size, options)
@@ -228,12 +227,16 @@ func (s *vectorSource) readChunk(byteCount int) (chunk, error) {
 		if err != nil {
 			return err
 		}
-		if err := checkDimension(field, s.reader.Dimension); err != nil {
+		isByteForm := s.reader.IsUint8() && builder.isByteForm(field, s.reader.Dimension)
+		if err := checkDimension(field, s.reader.Dimension); err != nil && !isByteForm {
 			return &RowError{firstRow + 1, newFieldError(field, err)}
 		}
 		values, err := s.reader.ReadRows(firstRow, rowCount)
 		if err != nil {
 			return err
+		}
+		if isByteForm {
+			values = decodeByteForm(builder, field, values)
 		}
 		builder.rows.Find(field.GetId()).Data = column.Cast[byte](values)
 		for row := range int64(rowCount) {

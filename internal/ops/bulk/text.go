@@ -3,10 +3,8 @@ package bulk
 import (
 	"bufio"
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"io"
-	"regexp"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -16,9 +14,6 @@ const (
 	gzipSignature   = "\x1f\x8b"
 	textBufferBytes = 256 << 10
 )
-
-// firstLinePattern matches CSV whose first line end outside of quotes is CR without LF.
-var firstLinePattern = regexp.MustCompile(`^(?:[^"\r\n]|"[^"]*")*\r+[^\r\n]`)
 
 // textFile reads a text file as UTF-8, without its compression and its byte order mark.
 type textFile struct {
@@ -47,30 +42,6 @@ func openTextFile(file inputFile, size int64) (*textFile, error) {
 		textBufferBytes,
 	)
 	return text, nil
-}
-
-// normalizeLineEnds replaces each CR with LF if the first line of text ends with CR alone, as in Excel's CSV for Macintosh.
-func normalizeLineEnds(text *textFile) (io.Reader, error) {
-	start, err := text.Peek(textBufferBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if firstLinePattern.Match(start) {
-		return carriageReturnReader{text}, nil
-	}
-	return text, nil
-}
-
-type carriageReturnReader struct{ io.Reader }
-
-func (r carriageReturnReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.Reader.Read(buffer)
-	for index, character := range buffer[:byteCount] {
-		if character == '\r' {
-			buffer[index] = '\n'
-		}
-	}
-	return byteCount, err
 }
 
 func newGzipError(err error) error {

@@ -45,3 +45,19 @@ func narrowRows(collectionSchema *seguepb.Schema, rows column.Batch, rowNumbers 
 	}
 	return nil
 }
+
+// isByteForm reports whether byteCount uint8 values are the bytes of one 16-bit vector of field, as pymilvus's bulk
+// writer stores it.
+func (b *rowBuilder) isByteForm(field *seguepb.Field, byteCount int) bool {
+	stored := schema.FindField(b.storedSchema, field.GetId())
+	return schema.IsVector(stored) && stored.GetType() != schema.TypeVector && byteCount == 2*int(field.GetDimension())
+}
+
+// decodeByteForm returns the components of whole vectors for which isByteForm holds.
+func decodeByteForm[Byte uint8 | float32](b *rowBuilder, field *seguepb.Field, values []Byte) []float32 {
+	data := make([]byte, len(values))
+	for index, value := range values {
+		data[index] = byte(value)
+	}
+	return schema.GetEncoding(schema.FindField(b.storedSchema, field.GetId())).Decode(data, new([]float32))
+}
