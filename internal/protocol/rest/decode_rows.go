@@ -56,11 +56,10 @@ func decodeRows(
 		columnsByName: map[string]*columnBuilder{},
 	}
 	for _, field := range schema.GetFields() {
-		builder := &columnBuilder{field: field, scalars: newScalars(field.GetDataType())}
-		for _, parameter := range field.GetTypeParams() {
-			if parameter.GetKey() == "dim" {
-				builder.dimension, _ = strconv.Atoi(parameter.GetValue())
-			}
+		builder := &columnBuilder{
+			field:     field,
+			scalars:   newScalars(field.GetDataType()),
+			dimension: getDimension(field),
 		}
 		decoder.columns, decoder.columnsByName[field.GetName()] = append(decoder.columns, builder), builder
 	}
@@ -315,4 +314,17 @@ func decodeDefaultValue(dataType schemapb.DataType, text json.RawMessage) (*sche
 		value.Data = &schemapb.ValueField_BytesData{BytesData: data.JsonData.Data[0]}
 	}
 	return value, nil
+}
+
+// getDimension returns 0 unless field has dense vectors. Any other field can keep a parameter "dim" without effect.
+func getDimension(field *schemapb.FieldSchema) (dimension int) {
+	isDense := slices.Contains([]schemapb.DataType{
+		schemapb.DataType_FloatVector, schemapb.DataType_Float16Vector, schemapb.DataType_BFloat16Vector,
+	}, field.GetDataType())
+	for _, parameter := range field.GetTypeParams() {
+		if isDense && parameter.GetKey() == "dim" {
+			dimension, _ = strconv.Atoi(parameter.GetValue())
+		}
+	}
+	return dimension
 }
