@@ -21,6 +21,42 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadAccessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAccessRequest) Reset() {
+	*x = ReadAccessRequest{}
+	mi := &file_seguepb_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAccessRequest) ProtoMessage() {}
+
+func (x *ReadAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAccessRequest.ProtoReflect.Descriptor instead.
+func (*ReadAccessRequest) Descriptor() ([]byte, []int) {
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{0}
+}
+
 type GetIncarnationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +65,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_seguepb_peer_proto_msgTypes[0]
+	mi := &file_seguepb_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +77,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[0]
+	mi := &file_seguepb_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +90,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{0}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{1}
 }
 
 type GetIncarnationResponse struct {
@@ -67,7 +103,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_seguepb_peer_proto_msgTypes[1]
+	mi := &file_seguepb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +115,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[1]
+	mi := &file_seguepb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +128,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetIncarnationResponse) GetIncarnation() uint64 {
@@ -112,7 +148,7 @@ type FindProbeRequest struct {
 
 func (x *FindProbeRequest) Reset() {
 	*x = FindProbeRequest{}
-	mi := &file_seguepb_peer_proto_msgTypes[2]
+	mi := &file_seguepb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +160,7 @@ func (x *FindProbeRequest) String() string {
 func (*FindProbeRequest) ProtoMessage() {}
 
 func (x *FindProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[2]
+	mi := &file_seguepb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +173,7 @@ func (x *FindProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindProbeRequest.ProtoReflect.Descriptor instead.
 func (*FindProbeRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FindProbeRequest) GetKey() string {
@@ -156,7 +192,7 @@ type FindProbeResponse struct {
 
 func (x *FindProbeResponse) Reset() {
 	*x = FindProbeResponse{}
-	mi := &file_seguepb_peer_proto_msgTypes[3]
+	mi := &file_seguepb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +204,7 @@ func (x *FindProbeResponse) String() string {
 func (*FindProbeResponse) ProtoMessage() {}
 
 func (x *FindProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[3]
+	mi := &file_seguepb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +217,7 @@ func (x *FindProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindProbeResponse.ProtoReflect.Descriptor instead.
 func (*FindProbeResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindProbeResponse) GetFound() bool {
@@ -199,7 +235,7 @@ type GetLeaderRequest struct {
 
 func (x *GetLeaderRequest) Reset() {
 	*x = GetLeaderRequest{}
-	mi := &file_seguepb_peer_proto_msgTypes[4]
+	mi := &file_seguepb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +247,7 @@ func (x *GetLeaderRequest) String() string {
 func (*GetLeaderRequest) ProtoMessage() {}
 
 func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[4]
+	mi := &file_seguepb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +260,7 @@ func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 // Describes the sender of the node's last directive. It is empty before the first.
@@ -239,7 +275,7 @@ type GetLeaderResponse struct {
 
 func (x *GetLeaderResponse) Reset() {
 	*x = GetLeaderResponse{}
-	mi := &file_seguepb_peer_proto_msgTypes[5]
+	mi := &file_seguepb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +287,7 @@ func (x *GetLeaderResponse) String() string {
 func (*GetLeaderResponse) ProtoMessage() {}
 
 func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[5]
+	mi := &file_seguepb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +300,7 @@ func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetLeaderResponse) GetAddress() string {
@@ -296,7 +332,7 @@ type GetEtcdIDRequest struct {
 
 func (x *GetEtcdIDRequest) Reset() {
 	*x = GetEtcdIDRequest{}
-	mi := &file_seguepb_peer_proto_msgTypes[6]
+	mi := &file_seguepb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +344,7 @@ func (x *GetEtcdIDRequest) String() string {
 func (*GetEtcdIDRequest) ProtoMessage() {}
 
 func (x *GetEtcdIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[6]
+	mi := &file_seguepb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +357,7 @@ func (x *GetEtcdIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEtcdIDRequest.ProtoReflect.Descriptor instead.
 func (*GetEtcdIDRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 type GetEtcdIDResponse struct {
@@ -336,7 +372,7 @@ type GetEtcdIDResponse struct {
 
 func (x *GetEtcdIDResponse) Reset() {
 	*x = GetEtcdIDResponse{}
-	mi := &file_seguepb_peer_proto_msgTypes[7]
+	mi := &file_seguepb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +384,7 @@ func (x *GetEtcdIDResponse) String() string {
 func (*GetEtcdIDResponse) ProtoMessage() {}
 
 func (x *GetEtcdIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_peer_proto_msgTypes[7]
+	mi := &file_seguepb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +397,7 @@ func (x *GetEtcdIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEtcdIDResponse.ProtoReflect.Descriptor instead.
 func (*GetEtcdIDResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_peer_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetEtcdIDResponse) GetEtcdId() string {
@@ -382,7 +418,8 @@ var File_seguepb_peer_proto protoreflect.FileDescriptor
 
 const file_seguepb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x12seguepb/peer.proto\x12\x05segue\"\x17\n" +
+	"\x12seguepb/peer.proto\x12\x05segue\x1a\x15seguepb/catalog.proto\"\x13\n" +
+	"\x11ReadAccessRequest\"\x17\n" +
 	"\x15GetIncarnationRequest\":\n" +
 	"\x16GetIncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"$\n" +
@@ -399,12 +436,14 @@ const file_seguepb_peer_proto_rawDesc = "" +
 	"\x10GetEtcdIDRequest\"B\n" +
 	"\x11GetEtcdIDResponse\x12\x17\n" +
 	"\aetcd_id\x18\x01 \x01(\tR\x06etcdId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch2\x95\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch2\xd2\x02\n" +
 	"\x04Peer\x12M\n" +
 	"\x0eGetIncarnation\x12\x1c.segue.GetIncarnationRequest\x1a\x1d.segue.GetIncarnationResponse\x12>\n" +
 	"\tFindProbe\x12\x17.segue.FindProbeRequest\x1a\x18.segue.FindProbeResponse\x12>\n" +
 	"\tGetLeader\x12\x17.segue.GetLeaderRequest\x1a\x18.segue.GetLeaderResponse\x12>\n" +
-	"\tGetEtcdID\x12\x17.segue.GetEtcdIDRequest\x1a\x18.segue.GetEtcdIDResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"\tGetEtcdID\x12\x17.segue.GetEtcdIDRequest\x1a\x18.segue.GetEtcdIDResponse\x12;\n" +
+	"\n" +
+	"ReadAccess\x12\x18.segue.ReadAccessRequest\x1a\x13.segue.AccessRecordB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_peer_proto_rawDescOnce sync.Once
@@ -418,28 +457,32 @@ func file_seguepb_peer_proto_rawDescGZIP() []byte {
 	return file_seguepb_peer_proto_rawDescData
 }
 
-var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_seguepb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_seguepb_peer_proto_goTypes = []any{
-	(*GetIncarnationRequest)(nil),  // 0: segue.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil), // 1: segue.GetIncarnationResponse
-	(*FindProbeRequest)(nil),       // 2: segue.FindProbeRequest
-	(*FindProbeResponse)(nil),      // 3: segue.FindProbeResponse
-	(*GetLeaderRequest)(nil),       // 4: segue.GetLeaderRequest
-	(*GetLeaderResponse)(nil),      // 5: segue.GetLeaderResponse
-	(*GetEtcdIDRequest)(nil),       // 6: segue.GetEtcdIDRequest
-	(*GetEtcdIDResponse)(nil),      // 7: segue.GetEtcdIDResponse
+	(*ReadAccessRequest)(nil),      // 0: segue.ReadAccessRequest
+	(*GetIncarnationRequest)(nil),  // 1: segue.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 2: segue.GetIncarnationResponse
+	(*FindProbeRequest)(nil),       // 3: segue.FindProbeRequest
+	(*FindProbeResponse)(nil),      // 4: segue.FindProbeResponse
+	(*GetLeaderRequest)(nil),       // 5: segue.GetLeaderRequest
+	(*GetLeaderResponse)(nil),      // 6: segue.GetLeaderResponse
+	(*GetEtcdIDRequest)(nil),       // 7: segue.GetEtcdIDRequest
+	(*GetEtcdIDResponse)(nil),      // 8: segue.GetEtcdIDResponse
+	(*AccessRecord)(nil),           // 9: segue.AccessRecord
 }
 var file_seguepb_peer_proto_depIdxs = []int32{
-	0, // 0: segue.Peer.GetIncarnation:input_type -> segue.GetIncarnationRequest
-	2, // 1: segue.Peer.FindProbe:input_type -> segue.FindProbeRequest
-	4, // 2: segue.Peer.GetLeader:input_type -> segue.GetLeaderRequest
-	6, // 3: segue.Peer.GetEtcdID:input_type -> segue.GetEtcdIDRequest
-	1, // 4: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
-	3, // 5: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
-	5, // 6: segue.Peer.GetLeader:output_type -> segue.GetLeaderResponse
-	7, // 7: segue.Peer.GetEtcdID:output_type -> segue.GetEtcdIDResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	1, // 0: segue.Peer.GetIncarnation:input_type -> segue.GetIncarnationRequest
+	3, // 1: segue.Peer.FindProbe:input_type -> segue.FindProbeRequest
+	5, // 2: segue.Peer.GetLeader:input_type -> segue.GetLeaderRequest
+	7, // 3: segue.Peer.GetEtcdID:input_type -> segue.GetEtcdIDRequest
+	0, // 4: segue.Peer.ReadAccess:input_type -> segue.ReadAccessRequest
+	2, // 5: segue.Peer.GetIncarnation:output_type -> segue.GetIncarnationResponse
+	4, // 6: segue.Peer.FindProbe:output_type -> segue.FindProbeResponse
+	6, // 7: segue.Peer.GetLeader:output_type -> segue.GetLeaderResponse
+	8, // 8: segue.Peer.GetEtcdID:output_type -> segue.GetEtcdIDResponse
+	9, // 9: segue.Peer.ReadAccess:output_type -> segue.AccessRecord
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -450,13 +493,14 @@ func file_seguepb_peer_proto_init() {
 	if File_seguepb_peer_proto != nil {
 		return
 	}
+	file_seguepb_catalog_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_peer_proto_rawDesc), len(file_seguepb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Peer_FindProbe_FullMethodName      = "/segue.Peer/FindProbe"
 	Peer_GetLeader_FullMethodName      = "/segue.Peer/GetLeader"
 	Peer_GetEtcdID_FullMethodName      = "/segue.Peer/GetEtcdID"
+	Peer_ReadAccess_FullMethodName     = "/segue.Peer/ReadAccess"
 )
 
 // PeerClient is the client API for Peer service.
@@ -39,6 +40,8 @@ type PeerClient interface {
 	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
 	// Tells a log owner without a leader which etcd this node uses.
 	GetEtcdID(ctx context.Context, in *GetEtcdIDRequest, opts ...grpc.CallOption) (*GetEtcdIDResponse, error)
+	// Reads the users and roles from the bucket for a proxy that cannot. Releases before 0.7.0 lack the method.
+	ReadAccess(ctx context.Context, in *ReadAccessRequest, opts ...grpc.CallOption) (*AccessRecord, error)
 }
 
 type peerClient struct {
@@ -89,6 +92,16 @@ func (c *peerClient) GetEtcdID(ctx context.Context, in *GetEtcdIDRequest, opts .
 	return out, nil
 }
 
+func (c *peerClient) ReadAccess(ctx context.Context, in *ReadAccessRequest, opts ...grpc.CallOption) (*AccessRecord, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccessRecord)
+	err := c.cc.Invoke(ctx, Peer_ReadAccess_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -103,6 +116,8 @@ type PeerServer interface {
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	// Tells a log owner without a leader which etcd this node uses.
 	GetEtcdID(context.Context, *GetEtcdIDRequest) (*GetEtcdIDResponse, error)
+	// Reads the users and roles from the bucket for a proxy that cannot. Releases before 0.7.0 lack the method.
+	ReadAccess(context.Context, *ReadAccessRequest) (*AccessRecord, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -124,6 +139,9 @@ func (UnimplementedPeerServer) GetLeader(context.Context, *GetLeaderRequest) (*G
 }
 func (UnimplementedPeerServer) GetEtcdID(context.Context, *GetEtcdIDRequest) (*GetEtcdIDResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetEtcdID not implemented")
+}
+func (UnimplementedPeerServer) ReadAccess(context.Context, *ReadAccessRequest) (*AccessRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadAccess not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -218,6 +236,24 @@ func _Peer_GetEtcdID_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ReadAccess_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadAccessRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReadAccess(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReadAccess_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReadAccess(ctx, req.(*ReadAccessRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +276,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetEtcdID",
 			Handler:    _Peer_GetEtcdID_Handler,
+		},
+		{
+			MethodName: "ReadAccess",
+			Handler:    _Peer_ReadAccess_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

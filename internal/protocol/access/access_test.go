@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -19,6 +20,8 @@ const (
 	password                        = "pass:word"
 	login                           = "shop:" + password
 )
+
+func init() { passwordCost = bcrypt.MinCost }
 
 // fixture has two proxies on one bucket, and the user shop with the role custom. ctx is an operator's on near.
 type fixture struct {

@@ -16,6 +16,9 @@ import (
 
 const minPasswordBytes, maxPasswordBytes = 6, 72
 
+// passwordCost is lower in tests.
+var passwordCost = bcrypt.DefaultCost
+
 var namePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.@-]{0,254}$`)
 
 func newInvalidError(message string, arguments ...any) error {
@@ -56,7 +59,7 @@ func hashPassword(password string) (*newPassword, error) {
 		return nil, newInvalidError("the password has %d bytes, expected %d to %d",
 			len(password), minPasswordBytes, maxPasswordBytes)
 	}
-	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), passwordCost)
 	return &newPassword{text: password, hash: hash, matchesByHash: map[string]bool{}}, err
 }
 

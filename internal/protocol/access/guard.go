@@ -2,23 +2,19 @@ package access
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 
-	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/transport/security"
 )
-
-// maxPasswordCheckCount bounds the processors that wrong passwords can take from searches.
-const maxPasswordCheckCount = 1
 
 // The failures, besides security.ErrUnauthenticated.
 var (
@@ -34,11 +30,12 @@ var (
 // Guard authenticates and authorizes the application calls of a proxy that has tokens. A nil Guard permits every call.
 type Guard struct {
 	registry
+	// OnFailedLogin is called for each wrong credential. It may be replaced before the first call, and must not block.
+	OnFailedLogin func()
 	deliveries    deliveries
 	policy        *security.Policy
-	passwordSlots *semaphore.Weighted
-	// verifiedDigests maps a user name to the result of digestPassword for its last correct password.
-	verifiedDigests sync.Map
+	passwords     passwordChecker
+	failures      failureLog
 }
 
 // NewGuard returns nil unless policy has tokens. The caller must call RunBackground.
@@ -50,9 +47,10 @@ func NewGuard(policy *security.Policy, store *catalog.Catalog) *Guard {
 		registry: registry{
 			Logger: slog.Default(), store: store,
 			loadSlot: semaphore.NewWeighted(1), repairWake: make(chan struct{}, 1),
+			loadLimiter: rate.NewLimiter(maxLoadRate, maxLoadBurst),
 		},
 		deliveries: deliveries{callIDs: map[uint64]bool{}, wake: make(chan struct{}, 1)},
-		policy:     policy, passwordSlots: semaphore.NewWeighted(maxPasswordCheckCount),
+		policy:     policy, OnFailedLogin: func() {},
 	}
 }
 
@@ -74,7 +72,7 @@ type caller struct {
 	privilege  Privilege
 	// passwordDigest is the result of digestPassword for the user against which password was verified.
 	password       string
-	passwordDigest [sha256.Size]byte
+	passwordDigest digest
 }
 
 type callerKey struct{}
@@ -82,10 +80,6 @@ type callerKey struct{}
 func findCaller(ctx context.Context) *caller {
 	c, _ := ctx.Value(callerKey{}).(*caller)
 	return c
-}
-
-func digestPassword(user *seguepb.User, password string) [sha256.Size]byte {
-	return sha256.Sum256(append(slices.Clip(user.GetPasswordHash()), password...))
 }
 
 func (g *Guard) findUser(name string) *seguepb.User { return g.getRecord().GetUsers()[name] }
@@ -101,15 +95,16 @@ func (g *Guard) peekCaller(authorization string, privilege Privilege) (c caller,
 		guard: g, userName: name, privilege: privilege,
 		password: password, passwordDigest: digestPassword(user, password),
 	}
-	verified, _ := g.verifiedDigests.Load(name)
-	return c, user != nil && verified == c.passwordDigest
+	return c, user != nil && g.passwords.isVerified(name, c.passwordDigest)
 }
 
-// MayBeUser reports whether only Authorize can tell if a credential is that of a user. It does not block. With
-// isFirstCall, that includes a user who was created since the last poll.
-func (g *Guard) MayBeUser(authorization string, isFirstCall bool) bool {
-	name, _, isLogin := security.DecodeLogin(authorization)
-	return g != nil && isLogin && (isFirstCall || g.rules.Load() == nil || g.findUser(name) != nil)
+// PeekLogin reports whether a credential has the form of a user's, and whether Authorize would accept it without
+// blocking. It does not block.
+func (g *Guard) PeekLogin(authorization string) (isLogin, isVerified bool) {
+	if _, _, isLogin = security.DecodeLogin(authorization); isLogin {
+		_, isVerified = g.peekCaller(authorization, Login)
+	}
+	return isLogin, isVerified
 }
 
 // IsPermitted reports whether a call certainly has privilege on scope. It does not block.
@@ -140,45 +135,6 @@ func (g *Guard) Authorize(ctx context.Context, authorization string, privilege P
 		return context.WithValue(ctx, callerKey{}, &c), nil
 	}
 	return context.WithValue(ctx, callerKey{}, &c), c.checkScope(ctx, someScope)
-}
-
-// verifyLogin returns the user whose password authorization has.
-func (g *Guard) verifyLogin(ctx context.Context, authorization string) (*seguepb.User, error) {
-	name, password, isLogin := security.DecodeLogin(authorization)
-	if !isLogin {
-		return nil, security.ErrUnauthenticated
-	}
-	checked := g.findUser(name)
-	if err := g.verifyPassword(ctx, name, checked, password); !errors.Is(err, security.ErrUnauthenticated) {
-		return checked, err
-	}
-	// Another proxy may just have stored the user or the password.
-	if err := g.reloadRules(ctx); err != nil {
-		return nil, err
-	}
-	if current := g.findUser(name); !slices.Equal(current.GetPasswordHash(), checked.GetPasswordHash()) {
-		return current, g.verifyPassword(ctx, name, current, password)
-	}
-	return nil, security.ErrUnauthenticated
-}
-
-// verifyPassword returns security.ErrUnauthenticated for a wrong password, and for a nil user.
-func (g *Guard) verifyPassword(ctx context.Context, name string, user *seguepb.User, password string) error {
-	// bcrypt ignores the rest of a longer password.
-	if user == nil || len(password) > maxPasswordBytes {
-		return security.ErrUnauthenticated
-	}
-	if err := g.passwordSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer g.passwordSlots.Release(1)
-	digest := digestPassword(user, password)
-	if verified, _ := g.verifiedDigests.Load(name); verified != digest &&
-		bcrypt.CompareHashAndPassword(user.GetPasswordHash(), []byte(password)) != nil {
-		return security.ErrUnauthenticated
-	}
-	g.verifiedDigests.Store(name, digest)
-	return nil
 }
 
 func (c caller) isPermitted(scope Scope) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -19,22 +20,32 @@ const (
 	// pollInterval is about the time until a revocation on another proxy takes effect.
 	pollInterval = 2 * time.Second
 	loadTimeout  = 5 * time.Second
+	// peerDelay is how long a load waits for the bucket before it also asks other nodes.
+	peerDelay = 500 * time.Millisecond
+	// Refused calls cause loads, so those have a limit per second after a burst.
+	maxLoadRate, maxLoadBurst = 20, 100
 	// repairInterval is about the time for which a lost shadow of an unchanged record stays lost.
 	repairInterval = time.Minute
 )
 
-// registry is a proxy's copy of the record. It keeps that while the bucket is down, and never returns to an older one.
+// PeerReader returns the record that another node has read from the bucket during the call.
+type PeerReader func(context.Context) (*seguepb.AccessRecord, error)
+
+// registry is a proxy's copy of the record. It keeps that while no node that it asks can read the bucket, and never
+// returns to an older one.
 type registry struct {
-	// Logger may be replaced before the first call.
-	Logger *slog.Logger
-	store  *catalog.Catalog
+	// Logger and PeerReaders may be replaced before the first call.
+	Logger      *slog.Logger
+	PeerReaders []PeerReader
+	store       *catalog.Catalog
 	// rules is nil before the first load. adoptionMutex serializes its replacements.
 	rules         atomic.Pointer[rules]
 	adoptionMutex sync.Mutex
 	// loadSlot serializes the loads. loadCount is the number that have begun, and loadError the result of the last.
-	loadSlot  *semaphore.Weighted
-	loadCount atomic.Uint64
-	loadError error
+	loadSlot    *semaphore.Weighted
+	loadCount   atomic.Uint64
+	loadError   error
+	loadLimiter *rate.Limiter
 	// repairWake is notified when a load finds damage, or a change whose writer may not have stored the shadow.
 	repairWake chan struct{}
 }
@@ -67,24 +78,60 @@ func (r *registry) reloadRules(ctx context.Context) error {
 		return err
 	}
 	defer r.loadSlot.Release(1)
-	if !r.loadCount.CompareAndSwap(earlierCount, earlierCount+1) {
+	if r.loadCount.Load() != earlierCount {
 		return r.loadError
 	}
+	time.Sleep(r.loadLimiter.Reserve().Delay())
+	r.loadCount.Add(1)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
 	defer cancel()
-	record, isDamaged, err := r.store.ReadAccess(ctx, r.getRecord())
-	if r.loadError = nil; err != nil {
-		r.loadError = fmt.Errorf("%w: %w", ErrUnavailable, err)
-	} else if r.adoptRecord(record) || isDamaged {
+	if result := r.loadRecord(ctx); result.err != nil {
+		r.loadError = fmt.Errorf("%w: %w", ErrUnavailable, result.err)
+	} else if r.loadError = nil; r.adoptRecord(result.record) || result.isDamaged {
 		syncutil.Notify(r.repairWake)
 	}
 	return r.loadError
 }
 
+type loadResult struct {
+	record    *seguepb.AccessRecord
+	isDamaged bool
+	err       error
+}
+
+// loadRecord returns the first successful read, or else the bucket's error. The caller must cancel ctx afterwards.
+func (r *registry) loadRecord(ctx context.Context) loadResult {
+	var own loadResult
+	results, failed := make(chan loadResult, 1+len(r.PeerReaders)), make(chan struct{})
+	go func() {
+		if own.record, own.isDamaged, own.err = r.store.ReadAccess(ctx, r.getRecord()); own.err != nil {
+			close(failed)
+		}
+		results <- own
+	}()
+	for _, readRecord := range r.PeerReaders {
+		go func() {
+			result := loadResult{err: context.Canceled}
+			if syncutil.SleepOrWake(ctx, peerDelay, failed) {
+				result.record, result.err = readRecord(ctx)
+			}
+			results <- result
+		}()
+	}
+	for range cap(results) {
+		if result := <-results; result.err == nil {
+			return result
+		}
+	}
+	return own
+}
+
 func (r *registry) pollRules(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
+	for isRunning := true; isRunning; {
+		nextTime := time.Now().Add(pollInterval)
 		// A call that needs the rules reports the error.
 		_ = r.reloadRules(ctx)
+		isRunning = syncutil.Sleep(ctx, time.Until(nextTime))
 	}
 }
 

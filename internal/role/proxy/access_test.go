@@ -18,6 +18,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/access"
+	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 	"github.com/segue-db/segue/internal/transport/security"
@@ -142,4 +143,60 @@ func TestDrainingProxyAppliesARevocation(t *testing.T) {
 	startDrain()
 	requireUserChange(t, operator, dropTestUser)
 	assert.Eventually(t, isRefused, testTimeout, 10*time.Millisecond)
+}
+
+func TestNewUserNeedsNoConnectOnAnotherProxy(t *testing.T) {
+	t.Parallel()
+	bucket := objstore.NewMemory()
+	user, _ := connectWithCredential(t, serveSecureProxy(t, bucket), "guest:password")
+	_, err := user.GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
+	require.Equal(t, codes.Unauthenticated, status.Code(err))
+	operator, _ := connectWithCredential(t, serveSecureProxy(t, bucket), testOperatorToken)
+	requireUserChange(t, operator, createTestUser)
+	_, err = user.GetVersion(t.Context(), &milvuspb.GetVersionRequest{})
+	assert.NoError(t, err)
+}
+
+func TestWrongPasswordIsRefusedBeforeItsMessageArrives(t *testing.T) {
+	t.Parallel()
+	_, connection := connectWithCredential(t, serveSecureProxy(t, objstore.NewMemory()), "nobody:wrong")
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, milvusapi.MethodPrefix+"Connect")
+	require.NoError(t, err)
+	assert.Equal(t, codes.Unauthenticated, status.Code(stream.RecvMsg(&milvuspb.ConnectResponse{})))
+}
+
+// accessPeer is a node that reaches the bucket.
+type accessPeer struct {
+	seguepb.UnimplementedPeerServer
+	store objstore.Store
+}
+
+func (p accessPeer) ReadAccess(ctx context.Context, _ *seguepb.ReadAccessRequest) (*seguepb.AccessRecord, error) {
+	record, _, err := catalog.New(p.store).ReadAccess(ctx, nil)
+	return record, err
+}
+
+func TestProxyWithoutTheBucketReadsTheUsersThroughAQueryNode(t *testing.T) {
+	t.Parallel()
+	bucket := objstore.NewMemory()
+	operator, _ := connectWithCredential(t, serveSecureProxy(t, bucket), testOperatorToken)
+	requireUserChange(t, operator, createTestUser)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	seguepb.RegisterPeerServer(server, accessPeer{store: bucket})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	store := bucket.NewClient()
+	store.SetInterceptor(func(context.Context, objstore.Request, func() error) error { return net.ErrClosed })
+	proxy, collection := newSecureProxy(t, store, Config{}), makeCollection(startNodes(t, 1))
+	defer proxy.backend.closeRoutes()
+	collection.Shards[0].Addresses = []string{listener.Addr().String()}
+	proxy.ApplyDirective(
+		&seguepb.NodeDirective{Routing: &seguepb.Routing{Collections: []*milvusapi.Collection{collection}}})
+	_, err = proxy.guard.Authorize(t.Context(), security.EncodeToken("guest:password"), access.Login)
+	assert.NoError(t, err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding"
 	"encoding/binary"
+	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -41,6 +42,8 @@ type Call struct {
 	deadline time.Time
 
 	request
+	// verification is nil unless Config.Verify runs.
+	verification *verification
 	// isRunning is set while a handler owns the message and the reservation.
 	isRunning bool
 	// isClosed is set once nothing more is sent.
@@ -81,8 +84,11 @@ func (c *Call) ListHeaderValues(name string) (values []string) {
 	return values
 }
 
-// GetAuthorization returns the header that Config.Authorize has received.
+// GetAuthorization returns the header with the credential.
 func (c *Call) GetAuthorization() string { return c.getHeader("authorization") }
+
+// GetClientAddress returns the remote address of the call's connection.
+func (c *Call) GetClientAddress() net.Addr { return c.session.stream.RemoteAddr() }
 
 // GetDeadline returns the zero time if the client has set no timeout.
 func (c *Call) GetDeadline() time.Time { return c.deadline }
@@ -271,6 +277,7 @@ func (c *Call) cancelCall() {
 func (c *Call) removeCall() {
 	c.cancelCall()
 	c.releaseRequest()
+	c.releaseUnverifiedData()
 	if c.responseBuffer != nil && cap(*c.responseBuffer) <= maxPooledBytes {
 		responseBuffers.Put(c.responseBuffer)
 	}

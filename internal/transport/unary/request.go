@@ -64,24 +64,31 @@ func (s *session) openCall(frame *http2.MetaHeadersFrame) {
 	c.checkEndOfInput()
 }
 
-func (c *Call) applyHeaders() error {
-	server, fullMethod := c.session.server, c.getHeader(":path")
+func (c *Call) applyHeaders() (err error) {
+	server, fullMethod, needsVerification := c.session.server, c.getHeader(":path"), false
 	if authorize := server.config.Authorize; authorize != nil {
-		if err := authorize(fullMethod, c.GetAuthorization()); err != nil {
+		if needsVerification, err = authorize(c, fullMethod); err != nil {
 			return err
 		}
 	}
 	c.method = server.methods[fullMethod]
-	if c.method == nil {
+	if c.method == nil && needsVerification {
+		return c.startVerification()
+	} else if c.method == nil {
 		return server.config.RefuseMethod(fullMethod)
 	}
 	if text := c.getHeader("grpc-timeout"); text != "" {
 		timeout, err := parseTimeout(text)
+		if err != nil {
+			return err
+		}
 		if c.method.traits.UsesDelivery {
 			timeout -= computeDeliveryMargin(timeout)
 		}
 		c.deadline = time.Now().Add(timeout)
-		return err
+	}
+	if needsVerification {
+		return c.startVerification()
 	}
 	return nil
 }
@@ -111,6 +118,11 @@ func (c *Call) receiveData(frame *http2.DataFrame) *Call {
 		return nil
 	}
 	c.receivedBytes += int64(len(frame.Data()))
+	if c.verification != nil {
+		c.unacknowledgedBytes += frame.Length
+		c.storeUnverifiedData(frame.Data())
+		return nil
+	}
 	if !c.isInputEnded {
 		c.session.acknowledgeData(c.id, &c.unacknowledgedBytes, frame.Length)
 	}
@@ -131,7 +143,7 @@ func (c *Call) receiveData(frame *http2.DataFrame) *Call {
 
 func (c *Call) checkEndOfInput() {
 	switch {
-	case !c.isInputEnded:
+	case !c.isInputEnded || c.verification != nil:
 	case c.contentLength >= 0 && c.contentLength != c.receivedBytes:
 		c.session.resetStream(c.id, http2.ErrCodeProtocol)
 	case !c.isGRPC:
@@ -189,11 +201,9 @@ func (c *Call) admitMessage(availableBytes int) error {
 	if availableBytes < c.missingBytes {
 		c.bodyTimer = c.session.runAfter(config.BodyTimeout, func() {
 			if !c.isComplete && !c.isClosed {
-				code := codes.Unavailable
-				if config.GetBodyTimeoutCode != nil {
-					code = config.GetBodyTimeoutCode(c)
-				}
-				c.queueError(status.Errorf(code, "the request did not arrive within %v", config.BodyTimeout))
+				c.queueError(
+					status.Errorf(c.getRefusalCode(), "the request did not arrive within %v", config.BodyTimeout),
+				)
 			}
 		})
 	}

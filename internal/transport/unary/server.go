@@ -43,17 +43,20 @@ type Reservation interface {
 // The server flushes a response that it queues before it returns.
 type InlineHandler func(call *Call, request []byte) (isStarted bool)
 
-// Config configures a Server. The functions return gRPC status errors. Only Interceptor may block.
+// Config configures a Server. The functions return gRPC status errors. Only Verify and Interceptor may block.
 type Config struct {
 	// Authorize checks a call by its headers, before any of its body is buffered. It may be nil.
-	Authorize func(fullMethod, authorization string) error
+	Authorize func(call *Call, fullMethod string) (needsVerification bool, err error)
+	// Verify completes the check of a call with needsVerification, before its request is admitted.
+	Verify func(ctx context.Context, authorization string) error
 	// RefuseMethod returns the error for a method that is not registered.
 	RefuseMethod func(fullMethod string) error
 	// Reserve admits a request by its prefix, before its body is buffered. It must refuse a compressed one.
 	Reserve func(call *Call, messageBytes int, isCompressed bool) (Reservation, error)
 	// BodyTimeout bounds the time from then until the body has arrived.
 	BodyTimeout time.Duration
-	// GetBodyTimeoutCode returns the code of a call that exceeds BodyTimeout. If it is nil, the code is UNAVAILABLE.
+	// GetBodyTimeoutCode returns the code of a call that exceeds BodyTimeout, or that cannot be verified now. If it is
+	// nil, the code is UNAVAILABLE.
 	GetBodyTimeoutCode func(call *Call) codes.Code
 	MaxResponseBytes   int
 	Interceptor        grpc.UnaryServerInterceptor
@@ -96,6 +99,7 @@ type Server struct {
 	methods map[string]*method
 	// inlineCalls has the calls that their readers had no time to start.
 	inlineCalls syncutil.RunQueue[*Call]
+	unverified  unverifiedBudgets
 
 	mutex      sync.Mutex
 	sessions   map[*session]struct{}
@@ -107,6 +111,7 @@ type Server struct {
 func NewServer(config Config, poller *rawsocket.Poller) *Server {
 	s := &Server{config: config, poller: poller, methods: map[string]*method{}, sessions: map[*session]struct{}{}}
 	s.inlineCalls.RunBatch = runInlineHandlers
+	s.unverified.calls.Capacity, s.unverified.data.Capacity = maxUnverifiedBytes, maxUnverifiedBytes
 	return s
 }
 

@@ -84,11 +84,11 @@ func TestHandlerGetsMetadataAndDeadlineAndReturnsItsStatus(t *testing.T) {
 }
 
 func TestRefusedCallsLeaveTheConnectionUsable(t *testing.T) {
-	client := connectClient(t, startServer(t, Config{Authorize: func(_, authorization string) error {
-		if authorization == "" {
-			return status.Error(codes.Unauthenticated, "no token")
+	client := connectClient(t, startServer(t, Config{Authorize: func(call *Call, _ string) (bool, error) {
+		if call.GetAuthorization() == "" {
+			return false, status.Error(codes.Unauthenticated, "no token")
 		}
-		return nil
+		return false, nil
 	}}, nil).address)
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "token")
 	for range 5 {

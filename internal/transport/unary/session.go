@@ -24,7 +24,7 @@ const (
 
 	// maxStreams bounds the calls of one connection. A call that the client has reset counts until it returns.
 	maxStreams = 4096
-	// Received data is stored in admitted messages or discarded, so the windows bound no memory.
+	// Received data is stored within a budget or discarded, so the windows bound no memory.
 	streamWindowBytes  = 4 << 20
 	sessionWindowBytes = 16 << 20
 	// windowUpdateBytes is the received size after which a window is restored.
@@ -58,6 +58,7 @@ type session struct {
 	unacknowledgedBytes uint32
 	// handlerStates belongs to GetConnectionState.
 	handlerStates []any
+	unverified    unverifiedShares
 	output
 	lifetime
 	confirmations
