@@ -59,7 +59,7 @@ func (s *Server) checkOmittedFields(ctx context.Context, collection *Collection,
 		return nil
 	}
 	revision, isFound := catalog.FindSchemaRevision(collection.GetCollection(), name)
-	if !isGoSDKCall(ctx) || isFound && getConnectRevision(ctx) >= revision {
+	if !isGoSDKCall(ctx) || isFound && s.getConnectRevision(ctx) >= revision {
 		return nil
 	}
 	return NewError(ErrSchemaMismatch, "the request omits the fields %q, which an earlier collection named %q lacked, "+

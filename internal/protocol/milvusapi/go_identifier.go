@@ -7,37 +7,73 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 // The Go SDK calls Connect before it caches any schema, and sends the resulting identifier with each call. That
 // identifier has the directory's revision, so no schema in the client's cache is from before that revision.
 //
-// From its highest bit, it consists of revisionFlag, the bit length of the revision, the revision, and random bits.
+// From its highest bit, it consists of revisionFlag, the bit length of the revision, the revision, a hash of the bucket's
+// origin, and random bits. A restored bucket repeats revisions, and has another origin. The revision has one leading zero,
+// except in an identifier from before 0.7.0, which lacks that hash.
 // d58eb88 issues no identifier with that flag, and only needs those that it receives to be distinct.
 const (
 	revisionFlag = 1 << 62
-	// payloadBits is the width of the revision and the random bits.
-	payloadBits = 56
+	// payloadBits is the width of the revision, the hash and the random bits.
+	payloadBits   = 56
+	maxOriginBits = 16
 	// connectRefreshTimeout bounds the wait of Connect for current names.
 	connectRefreshTimeout = 2 * time.Second
 )
 
-func newGoIdentifier(revision uint64) int64 {
-	revision = min(revision, 1<<payloadBits-1)
-	revisionBits := uint64(bits.Len64(revision))
-	randomBits := payloadBits - revisionBits
-	return int64(revisionFlag | revisionBits<<payloadBits | revision<<randomBits | rand.Uint64N(1<<randomBits))
+// hashOrigin identifies a bucket's cluster and its etcd, which a restore replaces.
+func hashOrigin(cluster *seguepb.ClusterRecord) uint64 {
+	return xxhash.Sum64String(cluster.GetClusterId() + ":" + cluster.GetEtcdId())
 }
 
-// getConnectRevision returns the directory revision in the identifier of the call of ctx, or 0 if it has none.
-func getConnectRevision(ctx context.Context) uint64 {
-	identifier, _ := strconv.ParseUint(getHeader(ctx, "identifier"), 10, 64)
+// encodeOrigin returns the hash at its position within the lowest bitCount bits of an identifier, and the number of random
+// bits below it.
+func encodeOrigin(originHash, bitCount uint64) (encodedHash, randomBits uint64) {
+	originBits := min(maxOriginBits, bitCount/2)
+	randomBits = bitCount - originBits
+	return originHash & (1<<originBits - 1) << randomBits, randomBits
+}
+
+func newGoIdentifier(revision, originHash uint64) int64 {
+	revision = min(revision, 1<<(payloadBits-1)-1)
+	revisionBits := uint64(bits.Len64(revision)) + 1
+	origin, randomBits := encodeOrigin(originHash, payloadBits-revisionBits)
+	payload := revision<<(payloadBits-revisionBits) | origin | rand.Uint64N(1<<randomBits)
+	return int64(revisionFlag | revisionBits<<payloadBits | payload)
+}
+
+// parseConnectRevision returns the directory revision in an identifier, or 0 if it has none or is of another origin.
+func parseConnectRevision(text string, originHash uint64) uint64 {
+	identifier, _ := strconv.ParseUint(text, 10, 64)
 	// The subtraction wraps around for an identifier without the flag.
 	revisionBits := (identifier - revisionFlag) >> payloadBits
 	if revisionBits > payloadBits {
 		return 0
 	}
-	return identifier & (1<<payloadBits - 1) >> (payloadBits - revisionBits)
+	lowBits := payloadBits - revisionBits
+	revision := identifier & (1<<payloadBits - 1) >> lowBits
+	origin, randomBits := encodeOrigin(originHash, lowBits)
+	hasOrigin := uint64(bits.Len64(revision)) < revisionBits
+	if hasOrigin && identifier&(1<<lowBits-1)>>randomBits != origin>>randomBits {
+		return 0
+	}
+	return revision
+}
+
+// getConnectRevision is parseConnectRevision for the call of ctx.
+func (s *Server) getConnectRevision(ctx context.Context) uint64 {
+	if !isGoSDKCall(ctx) {
+		return 0
+	}
+	return parseConnectRevision(getHeader(ctx, "identifier"), hashOrigin(s.backend.GetClusterRecord()))
 }
 
 // isGoSDKCall is false for other programs that use grpc-go, which send neither header.
@@ -51,13 +87,18 @@ func (s *Server) issueGoIdentifier(ctx context.Context) int64 {
 	ctx, cancel := context.WithTimeout(ctx, connectRefreshTimeout)
 	defer cancel()
 	_ = s.backend.RefreshNames(ctx, "")
-	return newGoIdentifier(s.backend.GetRouting().GetDirectoryRevision())
+	revision := s.backend.GetRouting().GetDirectoryRevision()
+	if getHeader(ctx, "identifier") != "" {
+		// UseDatabase connects again, and a request that was built before it can get the new identifier.
+		revision = min(revision, s.getConnectRevision(ctx))
+	}
+	return newGoIdentifier(revision, hashOrigin(s.backend.GetClusterRecord()))
 }
 
 // requireNamesOfConnect precedes a description. During a change of names, the proxy that has answered the client's
 // Connect can be ahead of this one.
 func (s *Server) requireNamesOfConnect(ctx context.Context) error {
-	if revision := getConnectRevision(ctx); revision > 0 {
+	if revision := s.getConnectRevision(ctx); revision > 0 {
 		return s.backend.RequireNames(ctx, revision)
 	}
 	return nil
