@@ -58,7 +58,8 @@ func ConvertRows(
 	for index := range rows {
 		field := schema.FindField(collectionSchema, rows[index].FieldID)
 		data := dataByField[field.GetId()]
-		if data == nil && field.GetAutoId() {
+		// With allow_insert_auto_id, the Node SDK sends a key column without values for rows that omit the key.
+		if field.GetAutoId() && (data == nil || isEmptyKeyColumn(data)) {
 			continue
 		}
 		var err error
@@ -83,6 +84,13 @@ func findWrittenField(collectionSchema *seguepb.Schema, data *schemapb.FieldData
 		}
 	}
 	return schema.FindFieldByName(collectionSchema, data.GetFieldName())
+}
+
+func isEmptyKeyColumn(data *schemapb.FieldData) bool {
+	scalars := data.GetScalars()
+	return len(data.GetValidData()) == 0 &&
+		(scalars.GetLongData() != nil && len(scalars.GetLongData().GetData()) == 0 ||
+			scalars.GetStringData() != nil && len(scalars.GetStringData().GetData()) == 0)
 }
 
 func checkWriteBytes(size int) error {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -207,5 +208,19 @@ func TestMaskedValueIsMovedOnlyIfItFitsItsField(t *testing.T) {
 			assert.True(t, proto.Equal(test.expected, adapted.GetFieldsData()[1].GetScalars()), test.object)
 			assert.Equal(t, "{}", string(adapted.GetFieldsData()[0].GetScalars().GetJsonData().GetData()[0]))
 		}
+	}
+}
+
+func TestInsertWithAnEmptyKeyColumnGetsAutomaticKeys(t *testing.T) {
+	for _, hasAutomaticKeys := range []bool{false, true} {
+		server, backend := newRowServer(t, hasAutomaticKeys)
+		fields := []*schemapb.FieldData{makeScalars("id", wrapInt64s(nil)), makeVectors(2, 1, 1)}
+		_, err := server.Upsert(t.Context(),
+			&milvuspb.UpsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields})
+		require.ErrorIs(t, err, ErrInvalid)
+		_, err = server.Insert(t.Context(),
+			&milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields})
+		assert.Equal(t, hasAutomaticKeys, err == nil, err)
+		assert.Equal(t, hasAutomaticKeys, backend.countRows(1) == 1)
 	}
 }
