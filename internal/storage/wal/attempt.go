@@ -83,7 +83,9 @@ func (r *Request) getAttemptOptions() attemptOptions {
 }
 
 func (o *attemptOptions) addMarker(request *Request) {
-	if request.MarkerID != (chunk.RequestID{}) {
-		o.markerIDs = append(o.markerIDs, request.MarkerID)
+	for _, marker := range []chunk.RequestID{request.MarkerID, request.KindMarkerID} {
+		if marker != (chunk.RequestID{}) {
+			o.markerIDs = append(o.markerIDs, marker)
+		}
 	}
 }

@@ -139,6 +139,13 @@ func (c *Client) FindRequest(ctx context.Context, request *Request) (bool, error
 	return isLogged, err
 }
 
+// FindOldestRequest is FindRequest for a request with MatchesIDPrefix, but prefers the oldest ID that lacks a delivery
+// notice to the latest.
+func (c *Client) FindOldestRequest(ctx context.Context, request *Request) (bool, error) {
+	_, isLogged, err := c.findSequence(ctx, request, operationFindUndelivered)
+	return isLogged, err
+}
+
 func (r *Request) makeLookupAttempt() *Request {
 	lookup := r.makeEmptyAttempt()
 	lookup.IsResendable, lookup.MatchesIDPrefix = true, r.MatchesIDPrefix

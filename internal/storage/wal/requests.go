@@ -85,6 +85,9 @@ func (r *requestTable) indexRequests(requests chunkRequests) {
 		if exists && other.id != latest.id {
 			r.displaced[other.id] = max(r.displaced[other.id], other.sequence)
 			r.addUndelivered(other.id)
+			// A marker can be logged again.
+			delete(r.displaced, latest.id)
+			r.removeUndelivered(latest.id)
 		}
 		// The halves of a notice, swapped again, are the ID of its request.
 		r.removeUndelivered(makeNoticeID(id))

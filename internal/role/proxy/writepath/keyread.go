@@ -50,6 +50,11 @@ func (o *writeOperation) writeAfterKeyRead(ctx context.Context) (err error) {
 		if err := o.acquireTokens(ctx, parts...); err != nil {
 			return err
 		}
+		for index := 0; index < len(parts) && tokenCount > 1; index++ {
+			if err := o.checkConflictingCall(ctx, parts[index]); err != nil {
+				return err
+			}
+		}
 		if err := o.announceAttempt(ctx, parts...); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/internal/format/chunk"
+	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -22,13 +23,46 @@ func makeMarkerID(callHash uint64, writeID chunk.RequestID) (marker chunk.Reques
 	return marker
 }
 
+// hashPartialCall returns the prefix of the further marker of a keyed partial upsert. With a value for each field, such a
+// call has the request ID and the marker of a whole upsert.
+func hashPartialCall(callHash uint64) uint64 { return ^callHash }
+
+func (o *writeOperation) hasKey() bool {
+	return o.request.CallHash != 0 && !o.request.NeedsDeliveryNotice
+}
+
 // checkKeyReuse returns ErrKeyReused if a log of the collection has another write with the request's idempotency key.
 func (o *writeOperation) checkKeyReuse(ctx context.Context) error {
-	if o.request.CallHash == 0 || o.request.NeedsDeliveryNotice {
+	if !o.hasKey() {
 		return nil
 	}
 	logs := o.listPossibleMatches(ctx, listLogs(o.request.Collection), o.request.CallHash)
 	return o.checkMarkers(ctx, logs, "")
+}
+
+// checkConflictingCall is checkKeyReuse after a conflict of part and its new token. The conflict can be with a concurrent
+// call that has the same key.
+func (o *writeOperation) checkConflictingCall(ctx context.Context, part *logPart) error {
+	if !o.hasKey() {
+		return nil
+	}
+	return o.checkMarker(ctx, part.request.Log, "")
+}
+
+// checkPartialCall fails for a whole upsert whose request ID a partial one may have logged. The marker can also be that of
+// a refused attempt, so this call's own first attempt may be the logged one.
+func (o *writeOperation) checkPartialCall(ctx context.Context, log uint32) error {
+	if !o.hasKey() || o.request.Operation != record.Upsert || o.request.MergeRows != nil {
+		return nil
+	}
+	for _, id := range []chunk.RequestID{makeMarkerID(hashPartialCall(o.request.CallHash), o.template.ID), o.template.ID} {
+		lookup := &wal.Request{Log: log, ID: id, CollectionID: o.template.CollectionID}
+		if isLogged, err := o.logs.FindRequest(ctx, lookup); err != nil || !isLogged {
+			return err
+		}
+	}
+	return milvusapi.NewError(milvusapi.ErrOutcomeUnknown, "this call wrote nothing, because a partial upsert had its "+
+		"idempotency key and rows; use a new key for each call")
 }
 
 // FindCall implements milvusapi.ResendBackend.
@@ -54,13 +88,29 @@ func (o *writeOperation) checkMarkers(ctx context.Context, logs []uint32, former
 	return group.Wait()
 }
 
+// checkMarker examines the latest marker of the CallHash in log, and then the oldest. An attempt that conflicts with a
+// write of its key adds its marker after that write's.
 func (o *writeOperation) checkMarker(ctx context.Context, log uint32, formerName string) error {
-	marker := o.makePrefixLookup(log, o.request.CallHash)
-	marker.CollectionName = formerName
-	if isFound, err := o.logs.FindRequest(ctx, marker); err != nil || !isFound || marker.ID == o.template.MarkerID {
+	latest, oldest := o.makePrefixLookup(log, o.request.CallHash), o.makePrefixLookup(log, o.request.CallHash)
+	latest.CollectionName = formerName
+	if isFound, err := o.logs.FindRequest(ctx, latest); err != nil || !isFound {
 		return err
 	}
-	prefix := binary.LittleEndian.Uint64(marker.ID[wal.RequestIDPrefixBytes:])
+	if err := o.checkMarkedWrite(ctx, log, latest.ID); err != nil {
+		return err
+	}
+	if isFound, err := o.logs.FindOldestRequest(ctx, oldest); err != nil || !isFound || oldest.ID == latest.ID {
+		return err
+	}
+	return o.checkMarkedWrite(ctx, log, oldest.ID)
+}
+
+// checkMarkedWrite returns ErrKeyReused if log has the write of markerID, and that is not the request.
+func (o *writeOperation) checkMarkedWrite(ctx context.Context, log uint32, markerID chunk.RequestID) error {
+	if markerID == o.template.MarkerID {
+		return o.checkPartialCall(ctx, log)
+	}
+	prefix := binary.LittleEndian.Uint64(markerID[wal.RequestIDPrefixBytes:])
 	if slices.Contains(o.request.ExcludedContentHashes, prefix) {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/dev/writetest"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
@@ -119,4 +120,39 @@ func TestKeyedAttemptInTransitIsNotLoggedAfterALookupWithARevocation(t *testing.
 	_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 7))
 	require.ErrorIs(t, err, milvusapi.ErrUnavailable)
 	assert.Zero(t, f.ReadValue(7))
+}
+
+func TestConcurrentCallsWithOneKeyDoNotBothWriteARow(t *testing.T) {
+	for _, checksKeys := range []bool{false, true} {
+		f := startLogFixture(t)
+		late := f.makeMarkedUpsert(5, 7)
+		late.Rows, late.ResendID = writetest.MakeRows(2, 7), chunk.RequestID{2}
+		if checksKeys {
+			late.CheckKeys = func(context.Context, *column.Column) error { return nil }
+			// The marker of a refused attempt precedes that of the other call.
+			refused := *late
+			refused.Collection = &milvusapi.Collection{Name: "unlisted", Collection: f.Collection.Collection}
+			_, err := f.addWriter().Write(t.Context(), &refused)
+			require.ErrorIs(t, err, milvusapi.ErrStaleName)
+		}
+		w := newTestWriter(&delayedLogs{f.AddClient(), func() {
+			_, err := f.addWriter().Write(t.Context(), f.makeMarkedUpsert(5, 7))
+			assert.NoError(t, err)
+		}}, 2)
+		_, err := w.Write(t.Context(), late)
+		require.ErrorIs(t, err, milvusapi.ErrKeyReused)
+		assert.EqualValues(t, 1, f.ReadValue(7))
+	}
+}
+
+func TestWholeUpsertIsNotAcknowledgedAsTheResendOfAPartialOne(t *testing.T) {
+	f := startLogFixture(t)
+	w, partial := f.addWriter(), f.makeMarkedUpsert(5, 7)
+	partial.MergeRows = func(context.Context, *column.Column) (column.Batch, error) { return partial.Rows, nil }
+	for range 2 {
+		_, err := w.Write(t.Context(), partial)
+		require.NoError(t, err)
+	}
+	_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 7))
+	require.ErrorContains(t, err, "a partial upsert had its idempotency key")
 }

@@ -40,6 +40,7 @@ type LogAppender interface {
 	ForgetRequestPrefix(request *wal.Request)
 	AnnouncePendingResponse(request *wal.Request, isPending func() bool)
 	FindRequest(ctx context.Context, request *wal.Request) (bool, error)
+	FindOldestRequest(ctx context.Context, request *wal.Request) (bool, error)
 	RuleOutRequests(ctx context.Context, lookups []*wal.Request, precedesBatch bool) (areAbsent []bool)
 	HasRequestPrefix(ctx context.Context, request *wal.Request) (bool, error)
 }

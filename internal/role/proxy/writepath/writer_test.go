@@ -256,3 +256,5 @@ func (*memoryLogs) AnnouncePendingResponse(*wal.Request, func() bool) {}
 func (*memoryLogs) AppendChain(context.Context, *wal.Request, []*wal.Request) int { return 0 }
 
 func (*memoryLogs) SendNotice(context.Context, *wal.Request) error { return nil }
+
+func (*memoryLogs) FindOldestRequest(context.Context, *wal.Request) (bool, error) { return false, nil }
