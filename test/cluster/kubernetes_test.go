@@ -229,4 +229,33 @@ func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) 
 	require.NotContains(t, output, "restart shop-proxy")
 	k.requireNodes(2, "stream")
 	items.checkRows()
+	k.requireSecretsOutdatePods()
+}
+
+// requireSecretsOutdatePods changes the Secrets, and restarts no pod.
+func (k *kubernetesTest) requireSecretsOutdatePods() {
+	listTemplates := func() []gjson.Result {
+		k.runProgram("helm", "upgrade", "--reuse-values", "shop", "../../deploy/helm/segue")
+		return gjson.Get(k.runProgram("kubectl", "get", "statefulsets", "--output=json"), "items.#.spec.template").
+			Array()
+	}
+	previous := listTemplates()
+	for _, change := range []struct {
+		secret, key       string
+		outdatedRoleCount int
+	}{
+		{"segue-tls", "tls.crt", 0}, {"segue-tokens", "application-token", 1}, {"segue-tokens", "node-token", 5},
+		{"segue-tls", "ca.crt", 5}, {"segue-s3", "SEGUE_S3_SECRET_KEY", 5},
+	} {
+		k.runProgram("kubectl", "patch", "secret", change.secret,
+			fmt.Sprintf(`--patch={"stringData": {%q: "replacement-0123456789"}}`, change.key))
+		current, outdatedRoleCount := listTemplates(), 0
+		for index, template := range current {
+			if template.Raw != previous[index].Raw {
+				outdatedRoleCount++
+			}
+		}
+		require.Equal(k.t, change.outdatedRoleCount, outdatedRoleCount, change.key)
+		previous = current
+	}
 }

@@ -39,6 +39,12 @@ func (r *rollout) restartAll(ctx context.Context) (err error) {
 		}
 	}
 	r.reportStage(StageRestarted)
+	if !r.hasOutdatedNodes && r.options.OnProgress != nil {
+		r.options.OnProgress(
+			"no node was restarted, because each one already has the target. To apply changed flags, " +
+				"node tokens, CA files or S3 keys, send SIGTERM to the nodes; on Kubernetes, run helm upgrade first",
+		)
+	}
 	return nil
 }
 
@@ -129,6 +135,8 @@ func (r *rollout) newObserver(duration time.Duration) step {
 			clear(r.monitor.callCounts)
 		}
 		switch remaining := duration - time.Since(startTime); {
+		case remaining > 0 && !r.hasOutdatedNodes:
+			return fmt.Sprintf("the nodes are observed for %s more", remaining.Round(time.Second)), nil
 		case remaining > 0:
 			return fmt.Sprintf("the restarted nodes are observed for %s more", remaining.Round(time.Second)), nil
 		case duration < monitorWindow:

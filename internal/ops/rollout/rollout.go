@@ -86,6 +86,8 @@ type rollout struct {
 	monitor  monitor
 	// isRestarting is set once the gate admits the target.
 	isRestarting bool
+	// hasOutdatedNodes is set once a listing has had a node to restart or to retire.
+	hasOutdatedNodes bool
 	// absenceTimes holds, by node ID, since when a node of the target is unregistered.
 	absenceTimes map[string]time.Time
 	// nodes is the latest listing that had a status.
@@ -160,6 +162,7 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 		if err != nil {
 			return err
 		}
+		r.hasOutdatedNodes = r.hasOutdatedNodes || len(selectNodes(nodes, Keep)) < len(nodes)
 		if status != nil {
 			r.nodes = nodes
 			if err := cmp.Or(r.monitor.checkStatus(status, time.Now()), r.checkStartTimes(nodes)); err != nil {

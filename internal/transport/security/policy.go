@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 )
 
 // Access is what a request needs, or what a token grants.
@@ -40,11 +41,15 @@ type Config struct {
 
 // Policy is a validated Config. A nil Policy has neither authentication nor TLS.
 type Policy struct {
-	tokens []acceptedToken
+	// config is that of the start.
+	config Config
+	tokens atomic.Pointer[tokenList]
 	// nodeAuthorization is the header that this node sends to its peers.
 	nodeAuthorization                                string
 	publicTLS, httpTLS, nodeServerTLS, nodeClientTLS *tls.Config
 }
+
+type tokenList []acceptedToken
 
 type acceptedToken struct {
 	value  []byte
@@ -53,17 +58,13 @@ type acceptedToken struct {
 
 // NewPolicy validates the tokens and loads the certificates.
 func NewPolicy(config Config) (policy *Policy, err error) {
-	policy = &Policy{}
-	if err := errors.Join(
-		policy.addTokens("application", config.ApplicationTokens, AccessApplication),
-		policy.addTokens("operator", config.OperatorTokens, AccessApplication|AccessOperator),
-		policy.addTokens("node", config.NodeTokens, AccessNode),
-	); err != nil {
+	policy = &Policy{config: config}
+	if err := policy.replaceTokens(config); err != nil {
 		return nil, err
 	}
 	if len(config.NodeTokens) > 0 {
 		policy.nodeAuthorization = EncodeToken(config.NodeTokens[0])
-	} else if policy.IsAuthenticationEnabled() {
+	} else if len(*policy.tokens.Load()) > 0 {
 		return nil, errors.New("client tokens are set without a node token, so the internal port would bypass them")
 	}
 	if policy.publicTLS, err = config.PublicTLS.LoadServerConfig(); err != nil {
@@ -87,18 +88,32 @@ func NewPolicy(config Config) (policy *Policy, err error) {
 	return policy, nil
 }
 
-func (p *Policy) addTokens(kind string, tokens []string, grants Access) error {
+// replaceTokens changes nothing if a token of config is invalid.
+func (p *Policy) replaceTokens(config Config) error {
+	tokens := &tokenList{}
+	err := errors.Join(
+		tokens.addTokens("application", config.ApplicationTokens, AccessApplication),
+		tokens.addTokens("operator", config.OperatorTokens, AccessApplication|AccessOperator),
+		tokens.addTokens("node", config.NodeTokens, AccessNode),
+	)
+	if err == nil {
+		p.tokens.Store(tokens)
+	}
+	return err
+}
+
+func (l *tokenList) addTokens(kind string, tokens []string, grants Access) error {
 	for index, token := range tokens {
 		if err := validateToken(token); err != nil {
 			return fmt.Errorf("%s token %d: %w", kind, index+1, err)
 		}
-		for _, other := range p.tokens {
+		for _, other := range *l {
 			// The holder of USER:PASSWORD also knows PASSWORD, and may put any user before it.
 			if other.grants != grants && getPassword(string(other.value)) == getPassword(token) {
 				return fmt.Errorf("%s token %d is also a token of another kind; each kind needs its own", kind, index+1)
 			}
 		}
-		p.tokens = append(p.tokens, acceptedToken{[]byte(token), grants})
+		*l = append(*l, acceptedToken{[]byte(token), grants})
 	}
 	return nil
 }
@@ -107,7 +122,7 @@ func (p *Policy) addTokens(kind string, tokens []string, grants Access) error {
 func getPassword(token string) string { return token[strings.LastIndexByte(token, ':')+1:] }
 
 // IsAuthenticationEnabled reports whether requests need a token.
-func (p *Policy) IsAuthenticationEnabled() bool { return p != nil && len(p.tokens) > 0 }
+func (p *Policy) IsAuthenticationEnabled() bool { return p != nil && len(p.config.NodeTokens) > 0 }
 
 // EncodeToken returns the authorization metadata of a gRPC call, in the form that the Milvus SDKs send.
 func EncodeToken(token string) string { return base64.StdEncoding.EncodeToString([]byte(token)) }
@@ -139,7 +154,7 @@ func (p *Policy) findGrants(credential []byte) (granted Access) {
 			break
 		}
 	}
-	for _, token := range p.tokens {
+	for _, token := range *p.tokens.Load() {
 		isEqual := subtle.ConstantTimeCompare(
 			credential,
 			token.value,

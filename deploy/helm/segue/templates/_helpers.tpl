@@ -41,3 +41,21 @@ SEGUE_PUBLIC_TLS_KEY: /tls/tls.key
 {{- define "segue.formatValue" -}}
 {{ kindIs "float64" . | ternary (toJson .) (toString .) | quote }}
 {{- end }}
+
+{{/*
+A digest of the secrets that the pods of .role read at their start, so that a change makes those pods outdated.
+Certificates and keys are read at each handshake. The UIDs are the salt.
+*/}}
+{{- define "segue.digestSecrets" -}}
+{{- $values := .root.Values }}
+{{- $namespace := .root.Release.Namespace }}
+{{- $tokens := lookup "v1" "Secret" $namespace $values.tokensSecret }}
+{{- $tokenData := $tokens.data | default dict }}
+{{- $parts := list (dig "metadata" "uid" "" $tokens) (eq .role "proxy" | ternary $tokenData (pick $tokenData "node-token")) }}
+{{- $parts = append $parts (lookup "v1" "Secret" $namespace $values.tls.secret | dig "data" "ca.crt" "") }}
+{{- with $values.s3.credentialsSecret }}
+{{- $credentials := lookup "v1" "Secret" $namespace . }}
+{{- $parts = concat $parts (list (dig "metadata" "uid" "" $credentials) $credentials.data) }}
+{{- end }}
+{{- toJson $parts | sha256sum }}
+{{- end }}

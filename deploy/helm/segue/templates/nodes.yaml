@@ -38,6 +38,8 @@ spec:
   template:
     metadata:
       labels: {{ toJson $labels }}
+      annotations:
+        segue.io/secrets: {{ include "segue.digestSecrets" (dict "root" $ "role" $role) | quote }}
     spec:
       terminationGracePeriodSeconds: {{ int $.Values.terminationGracePeriodSeconds }}
       enableServiceLinks: false
