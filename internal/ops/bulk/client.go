@@ -145,6 +145,8 @@ type collection struct {
 	description *milvuspb.DescribeCollectionResponse
 	schema      *seguepb.Schema
 	key         *seguepb.Field
+	// omitsAddedFields makes a read skip the fields that schema lacks, instead of failing.
+	omitsAddedFields bool
 	// partitionName, unless it is empty, selects the rows that are read.
 	partitionName string
 	// allPartitions, unless it is nil, is the latest list of the partitions of an export of all.

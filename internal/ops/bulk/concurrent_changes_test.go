@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/bulktest"
@@ -118,5 +120,71 @@ func TestImportRepeatsOnlyARefusedWriteAfterTheResendWindow(t *testing.T) {
 				require.Empty(t, service.rowsByKey)
 			}
 		})
+	}
+}
+
+// alteredService adds the field "tier" after the first description. It takes one call at a time.
+type alteredService struct {
+	*memoryService
+	laterID, descriptionCount int64
+}
+
+var addedField = &schemapb.FieldSchema{Name: "tier", DataType: schemapb.DataType_Int64, Nullable: true}
+
+func (s *alteredService) DescribeCollection(
+	ctx context.Context, request *milvuspb.DescribeCollectionRequest, _ ...grpc.CallOption,
+) (*milvuspb.DescribeCollectionResponse, error) {
+	response, err := s.memoryService.DescribeCollection(ctx, request)
+	if s.descriptionCount++; s.descriptionCount > 1 {
+		response = proto.CloneOf(response)
+		response.CollectionID, response.UpdateTimestamp = s.laterID, 1
+		response.Schema.Fields = append(response.Schema.Fields, addedField)
+	}
+	return response, err
+}
+
+func (s *alteredService) Upsert(
+	ctx context.Context, request *milvuspb.UpsertRequest, _ ...grpc.CallOption,
+) (*milvuspb.MutationResult, error) {
+	if request.GetSchemaTimestamp() != 1 {
+		return &milvuspb.MutationResult{Status: newRefusal(milvusapi.ErrSchemaMismatch)}, nil
+	}
+	return s.memoryService.Upsert(ctx, request)
+}
+
+func (s *alteredService) Query(
+	ctx context.Context, request *milvuspb.QueryRequest, _ ...grpc.CallOption,
+) (*milvuspb.QueryResults, error) {
+	response, err := s.memoryService.Query(ctx, request)
+	response.FieldsData = append(response.FieldsData, &schemapb.FieldData{FieldName: addedField.GetName()})
+	return response, err
+}
+
+func TestImportContinuesAfterAnAddedFieldThatItsRowsLack(t *testing.T) {
+	for _, test := range []struct {
+		text, expectedError string
+		firstKey            *int64
+		laterID             int64
+	}{
+		{text: `{"id":3,"vector":[1,2],"size":1}`},
+		{text: `{"vector":[-3,4]}` + "\n" + `{"vector":[1,2]}`, firstKey: new(int64(2))},
+		{text: `{"id":3,"vector":[1,2],"tier":1}`, expectedError: "has become a field"},
+		{text: `{"id":3,"vector":[1,2]}`, laterID: 7, expectedError: "schema mismatch"},
+	} {
+		service := &alteredService{memoryService: &memoryService{}, laterID: test.laterID}
+		require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", twoRows)))
+		_, err := Import(t.Context(), service, ImportOptions{
+			Collection:  "items",
+			Paths:       []string{writeInput(t, "rows.jsonl", test.text)},
+			FirstKey:    test.firstKey,
+			Parallelism: 1,
+		})
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError)
+			require.Len(t, service.rowsByKey, 2)
+		} else {
+			require.NoError(t, err)
+			require.Len(t, service.rowsByKey, 3)
+		}
 	}
 }

@@ -106,6 +106,8 @@ type importer struct {
 	options    *ImportOptions
 	client     *client
 	collection *collection
+	// latestCollection is set once a field has been added to collection.
+	latestCollection atomic.Pointer[collection]
 	// layouts has an element for each of options.Paths.
 	layouts          []layout
 	partitionsByPath map[string][]partition
@@ -166,6 +168,7 @@ func Import(
 	if err := i.prepareCollection(ctx); err != nil {
 		return 0, err
 	}
+	i.collection.omitsAddedFields = true
 	if err := i.preparePartition(ctx); err != nil {
 		return 0, err
 	}
@@ -342,7 +345,7 @@ func (i *importer) upsertRows(ctx context.Context, request *milvuspb.UpsertReque
 		// Another client can write a key after this import has read it.
 		ctx = metadata.AppendToOutgoingContext(ctx, milvusapi.KeepStoredRowsHeader, "true")
 	}
-	_, err := callWithRetry(ctx, i.client, limitResends(i.client.service), request)
+	err := i.upsertAcrossAddedFields(ctx, request)
 	switch {
 	case isAlreadyExists(err):
 		return fmt.Errorf("another write has stored other values under a key that this import has assigned; %s",

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/extensions"
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -94,4 +95,14 @@ func TestBytesOfA16BitVectorAreDecodedAndNeverInferredAsComponents(t *testing.T)
 			require.Equal(t, `{"id":0,"value":[1.0,0.5]}`+"\n", service.exportText(t))
 		}
 	}
+}
+
+func TestParquetVariantIsRefusedByName(t *testing.T) {
+	variant := arrow.Field{Type: extensions.NewDefaultVariantType(), Nullable: true}
+	path := writeParquet(t, variant, `[{"id": 1, "vector": [1], "value": {"metadata": "AQAA", "value": "DCo="}}]`)
+	require.ErrorContains(
+		t,
+		(&memoryService{}).importFile(t, path),
+		`column "value": no field can hold the type arrow.parquet.variant`,
+	)
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -115,6 +117,11 @@ func (c *client) readPage(
 	rowCount := len(found.GetLongData().GetData()) + len(found.GetStringData().GetData())
 	if rowCount == 0 {
 		return nil, false, err
+	}
+	if source.omitsAddedFields {
+		fieldsData = slices.DeleteFunc(fieldsData, func(data *schemapb.FieldData) bool {
+			return !data.GetIsDynamic() && schema.FindFieldByName(source.schema, data.GetFieldName()) == nil
+		})
 	}
 	if len(fieldsData) > len(source.schema.GetFields()) {
 		return nil, false, fmt.Errorf("a field was added to collection %q; run the command again",

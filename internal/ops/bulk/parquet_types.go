@@ -24,16 +24,22 @@ const (
 	durationType      = 18
 )
 
+const uuidExtensionName = "arrow.uuid"
+
 func newColumnTypeError(columnName, typeName string) error {
-	return fmt.Errorf("column %q: no field can hold the type %s; convert the column to numbers or strings, "+
+	return fmt.Errorf("column %q: no field can hold the type %s; convert the column to numbers, strings or JSON, "+
 		"or see --ignore", columnName, typeName)
 }
 
-// checkColumnType refuses fixed-size binary values, also inside a list or a struct.
+// checkColumnType refuses fixed-size binary values and each extension type but UUID, also inside a list or a struct.
 func checkColumnType(columnName string, dataType arrow.DataType) error {
 	switch dataType := dataType.(type) {
 	case *arrow.FixedSizeBinaryType:
 		return newColumnTypeError(columnName, dataType.String()+" (such as an interval or a 128-bit integer)")
+	case arrow.ExtensionType:
+		if dataType.ExtensionName() != uuidExtensionName {
+			return newColumnTypeError(columnName, dataType.ExtensionName())
+		}
 	case arrow.NestedType:
 		for _, child := range dataType.Fields() {
 			if err := checkColumnType(columnName, child.Type); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -48,6 +49,16 @@ func (i *importer) adaptDefinition(target *definition) error {
 			return true
 		}
 		return i.reportOmission(err)
+	})
+	// A dynamic key can have had several indexes before it became a field.
+	isIndexed := map[string]bool{}
+	target.Indexes = slices.DeleteFunc(target.Indexes, func(entry indexDefinition) bool {
+		field := schema.FindFieldByName(decoded, entry.Field)
+		if field != nil && field.GetType() != schema.TypeJSON && isIndexed[entry.Field] {
+			return i.reportOmission(fmt.Errorf("index %q as a second one of field %q", entry.Name, entry.Field))
+		}
+		isIndexed[entry.Field] = true
+		return false
 	})
 	for index := range target.Indexes {
 		entry := &target.Indexes[index]

@@ -3,6 +3,7 @@ package bulk
 import (
 	"testing"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 
@@ -24,4 +25,18 @@ func TestSchemaThatOnlyTheFirstReleaseAcceptsIsExported(t *testing.T) {
 		field.IsPartitionKey = field.GetDataType() == schemapb.DataType_Int64
 	}
 	require.Equal(t, text, service.exportText(t))
+}
+
+func TestExportWithTwoIndexesOfAFormerDynamicKeyRestores(t *testing.T) {
+	original, copied := &memoryService{}, &memoryService{}
+	require.NoError(t, original.importFile(t, writeInput(t, "rows.csv", "id,vector,size\n1,[1],7")))
+	for _, name := range []string{"size", "size", "color", "color"} {
+		original.indexes = append(original.indexes, &milvuspb.IndexDescription{FieldName: name})
+	}
+	require.NoError(t, copied.importFile(t, original.exportFile(t, "rows.parquet")))
+	var fieldNames []string
+	for _, index := range copied.indexes {
+		fieldNames = append(fieldNames, index.GetFieldName())
+	}
+	require.Equal(t, []string{"vector", "size", "color", "color"}, fieldNames)
 }
