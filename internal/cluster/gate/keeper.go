@@ -79,6 +79,7 @@ func (k *Keeper) Update(
 	ctx context.Context,
 	mutate func(*seguepb.ClusterRecord) error,
 ) (*seguepb.ClusterRecord, error) {
+	var commits bool
 	cluster, err := k.catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetGate() == nil {
 			return fmt.Errorf("%s: %w", catalog.ClusterKey, objstore.ErrNotFound)
@@ -87,12 +88,54 @@ func (k *Keeper) Update(
 			return fmt.Errorf("%w: it has cluster %s, and this process is in cluster %s",
 				ErrClusterReplaced, cluster.GetClusterId(), known.GetClusterId())
 		}
-		return mutate(cluster)
+		generation := cluster.GetGate().GetGeneration()
+		err := k.mutateUnlessCommitted(ctx, cluster, mutate)
+		commits = err == nil && cluster.GetGate().GetGeneration() > generation
+		return err
 	})
-	if err == nil {
-		k.Observe(cluster)
+	if err != nil {
+		return nil, err
 	}
-	return cluster, err
+	if commits {
+		// Other nodes act on the commit without the shadow, so its failure fails no write. The leader stores it too.
+		_ = k.catalog.StoreClusterShadow(ctx, cluster)
+	}
+	k.Observe(cluster)
+	return cluster, nil
+}
+
+// mutateUnlessCommitted is mutate. But if that would store a pending gate or cancel it, and a rollback of the record has
+// undone that gate's commit, it restores the commit first.
+func (k *Keeper) mutateUnlessCommitted(
+	ctx context.Context, cluster *seguepb.ClusterRecord, mutate func(*seguepb.ClusterRecord) error,
+) error {
+	if !IsPending(cluster.GetGate()) {
+		return mutate(cluster)
+	}
+	original := proto.CloneOf(cluster)
+	hasCommit := func(record *seguepb.ClusterRecord) bool {
+		return record.GetClusterId() == original.GetClusterId() &&
+			record.GetGate().GetGeneration() >= original.GetGate().GetTargetGeneration() &&
+			record.GetGate().GetProposalNumber() >= original.GetGate().GetProposalNumber()
+	}
+	if err := mutate(cluster); err != nil || hasCommit(cluster) {
+		return err
+	}
+	later := k.GetCluster()
+	if !hasCommit(later) {
+		var err error
+		if later, err = k.catalog.ReadClusterShadow(ctx); err != nil || !hasCommit(later) {
+			return err
+		}
+	}
+	proto.Reset(cluster)
+	proto.Merge(cluster, original)
+	cluster.Gate = proto.CloneOf(later.GetGate())
+	cluster.Header.Revision = max(cluster.Header.GetRevision(), later.GetHeader().GetRevision())
+	if err := mutate(cluster); !errors.Is(err, catalog.ErrUnchanged) {
+		return err
+	}
+	return nil
 }
 
 // Apply reads the gate from the bucket, admits this binary, runs transition, and returns the stored gate.

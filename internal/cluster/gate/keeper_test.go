@@ -109,3 +109,19 @@ func TestListingOfACancelledProposalDoesNotArmALaterOne(t *testing.T) {
 	gate := applyTransition(t, second, func(gate *seguepb.Gate) bool { return Arm(gate, cancelled) })
 	require.Equal(t, Proposed, gate.GetState())
 }
+
+func TestRollbackOfTheRecordDoesNotLetAnyoneCancelACommittedGate(t *testing.T) {
+	store, first, second := newKeepers(t)
+	applyTransition(t, second, armSecond)
+	armedRecord, _, err := objstore.Read(t.Context(), store, catalog.ClusterKey)
+	require.NoError(t, err)
+	requireWriteGeneration(t, second, 2)
+	require.NoError(t, objstore.Delete(t.Context(), store, catalog.ClusterKey))
+	require.NoError(t, objstore.Create(t.Context(), store, catalog.ClusterKey, armedRecord, nil))
+
+	require.ErrorIs(t, first.Check(t.Context()), ErrRefused)
+	require.Equal(t, "committed", FormatState(applyTransition(t, NewKeeper(catalog.New(store), 2), Cancel)))
+	stored, err := catalog.New(store).ReadCluster(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 2, stored.GetGate().GetGeneration())
+}

@@ -31,6 +31,23 @@ func (c *Catalog) AuditCluster(ctx context.Context, known *seguepb.ClusterRecord
 	return nil, err
 }
 
+// ReadClusterShadow returns the shadow of the cluster record, which is empty if it is absent or corrupt.
+func (c *Catalog) ReadClusterShadow(ctx context.Context) (*seguepb.ClusterRecord, error) {
+	shadow, err := c.load(ctx, clusterLocation.locateShadow())
+	if err != nil && !IsUnreadable(err) {
+		return nil, err
+	}
+	return shadow.record.(*seguepb.ClusterRecord), nil
+}
+
+// StoreClusterShadow returns when the shadow of the cluster record is at least as recent as known.
+func (c *Catalog) StoreClusterShadow(ctx context.Context, known *seguepb.ClusterRecord) error {
+	if _, err := c.writeShadow(ctx, clusterLocation, known, storedRecord{}); err != nil {
+		return fmt.Errorf("%w: store the shadow of %s: %w", ErrOutcomeUnknown, ClusterKey, err)
+	}
+	return nil
+}
+
 func (c *Catalog) checkCluster(ctx context.Context, known *seguepb.ClusterRecord) (storedRecord, *Damage, error) {
 	stored, err := c.load(ctx, clusterLocation)
 	if err != nil && !IsUnreadable(err) {
