@@ -142,7 +142,7 @@ func (a *Auditor) selectDamaged(
 }
 
 // findUnlistedSnapshots returns the snapshots of earlier terms that have references, and no entry that is complete
-// or being dropped. An outdated directory looks like an interrupted creation, so only an operator releases them.
+// or being dropped. An outdated directory looks like an interrupted creation, so none is released that has every shard.
 func findUnlistedSnapshots(records catalog.CollectionRecords, epoch uint64) (damages []catalog.Damage) {
 	names, isListed := map[string]string{}, map[string]bool{}
 	for name, snapshot := range records.Snapshots {

@@ -116,7 +116,7 @@ func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.D
 		r.Remedy, r.LosesData = fmt.Sprintf("drop snapshot %q; loses that snapshot", damage.SnapshotName), true
 		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, records.Snapshots[damage.SnapshotName]) }
 	case damage.Kind == catalog.DamageUnlistedSnapshot:
-		return a.planUnlistedSnapshot(records, damage)
+		r, _ = a.planUnlistedSnapshot(records, damage)
 	case damage.Key == catalog.FormatCollectionKey(records.ID):
 		r.Remedy = manualRemedy
 	case hasLaterShards(records) && records.IsLiveShard(damage.ShardID):

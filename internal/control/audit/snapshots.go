@@ -15,8 +15,11 @@ import (
 
 // planUnlistedSnapshot lists a snapshot whose references cover the hash space, and releases one that is known
 // to lack a shard.
-func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage catalog.Damage) remedy {
-	r := newRemedy(damage)
+func (a *Auditor) planUnlistedSnapshot(
+	records catalog.CollectionRecords,
+	damage catalog.Damage,
+) (r remedy, isPartial bool) {
+	r = newRemedy(damage)
 	snapshot := &seguepb.Snapshot{
 		Id:             damage.SnapshotID,
 		CollectionName: cmp.Or(records.Snapshots[damage.SnapshotName].GetCollectionName(), records.Name),
@@ -39,7 +42,7 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 				damage.SnapshotName,
 			)
 		}
-		return r
+		return r, false
 	}
 	// The shards of a snapshot are from one version of the record, so they are disjoint.
 	var hashCount uint64
@@ -55,7 +58,7 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 		r.Remedy = "release its files, because it lacks a shard of the collection; loses that partial snapshot"
 		r.LosesData = true
 		r.apply = func(ctx context.Context) error { return a.dropSnapshot(ctx, snapshot) }
-		return r
+		return r, true
 	}
 	name := cmp.Or(damage.SnapshotName, "recovered-"+damage.SnapshotID)
 	r.Remedy = fmt.Sprintf("list it as snapshot %q; loses nothing", name)
@@ -70,7 +73,7 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 		_, err := a.cluster.Mirror.UpdateDirectory(ctx, func(directory *seguepb.Directory) error {
 			// A call may have dropped or replaced the incomplete entry since the audit.
 			current := directory.GetSnapshots()[name]
-			if damage.SnapshotName != "" && current.GetId() != snapshot.GetId() {
+			if damage.SnapshotName != "" && (current.GetId() != snapshot.GetId() || current.GetComplete()) {
 				return catalog.ErrUnchanged
 			}
 			catalog.SetSnapshot(directory, name, snapshot)
@@ -78,7 +81,40 @@ func (a *Auditor) planUnlistedSnapshot(records catalog.CollectionRecords, damage
 		})
 		return err
 	}
-	return r
+	return r, false
+}
+
+// endInterruptedSnapshots ends the creations that earlier leaders have left incomplete. An outdated directory shows an
+// acknowledged snapshot in the same way, so one that has every shard is completed, and only the others are released.
+func (a *Auditor) endInterruptedSnapshots(ctx context.Context, collectionID uint64) error {
+	mirror, isChanged := a.cluster.Mirror, false
+	for _, damage := range mirror.ListDamages(collectionID) {
+		// A damaged manifest or record can hide a shard.
+		if damage.Kind != catalog.DamageUnlistedSnapshot || damage.SnapshotName == "" ||
+			cmp.Or(mirror.CheckIntact(0), mirror.CheckIntact(collectionID)) != nil {
+			continue
+		}
+		records := mirror.GetCollectionRecords(collectionID)
+		r, isPartial := a.planUnlistedSnapshot(records, damage)
+		if records.Collection == nil || r.apply == nil || r.GetLosesData() && !isPartial {
+			continue
+		}
+		a.cluster.Logger.Warn(
+			"ending an interrupted snapshot",
+			"snapshot",
+			damage.SnapshotName,
+			"remedy",
+			r.GetRemedy(),
+		)
+		if err := r.apply(ctx); err != nil {
+			return err
+		}
+		isChanged = true
+	}
+	if !isChanged {
+		return nil
+	}
+	return a.auditCollection(ctx, collectionID, depth{})
 }
 
 func (a *Auditor) dropSnapshot(ctx context.Context, snapshot *seguepb.Snapshot) error {

@@ -68,6 +68,13 @@ func (a *Auditor) sweepBucket(ctx context.Context) error {
 func (a *Auditor) purgeInterruptedCreations(ctx context.Context) (result error) {
 	mirror := a.cluster.Mirror
 	for _, dropped := range catalog.ListDroppedCollections(mirror.GetDirectory()) {
+		if isAdvanced, err := mirror.AdvanceLateCreation(ctx, dropped.ID); isAdvanced || err != nil {
+			// The flush needs an audit that has passed.
+			a.cluster.RequestAudit(dropped.ID)
+			a.RequestSweep()
+			result = errors.Join(result, ignoreDamage(err))
+			continue
+		}
 		if !mirror.IsCreationInterrupted(mirror.GetDirectory(), dropped.ID) {
 			continue
 		}

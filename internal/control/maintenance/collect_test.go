@@ -228,7 +228,7 @@ func TestSnapshotTakesItsFilesFromTheRevisionThatItsSwapReplaces(t *testing.T) {
 	})
 }
 
-func TestInterruptedSnapshotAndRestoreLeaveNothingOnceTheSnapshotIsDropped(t *testing.T) {
+func TestInterruptedSnapshotAndRestoreLeaveNothing(t *testing.T) {
 	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
 		collectionID := c.createCollection("c", 2, noMetric)
 		c.insertAndFlush(collectionID, 0, 300)
@@ -273,11 +273,6 @@ func TestInterruptedSnapshotAndRestoreLeaveNothingOnceTheSnapshotIsDropped(t *te
 		list, err := c.manager.ListSnapshots(t.Context(), &seguepb.SnapshotRequest{})
 		require.NoError(t, err)
 		require.Len(t, list.GetSnapshots(), 1)
-		require.Len(t, c.mirror.GetManifest(collectionID, 1).GetSnapshots(), 2, "an old directory would look the same")
-		require.Len(t, c.listDamagedKeys(), 1)
-		_, err = c.manager.DropSnapshot(t.Context(), &seguepb.SnapshotRequest{Name: "partial"})
-		require.NoError(t, err)
-		time.Sleep(20 * time.Second)
 		require.Empty(t, c.listDamagedKeys())
 		require.Len(t, c.mirror.GetDirectory().GetSnapshots(), 1)
 		require.Len(t, c.mirror.GetManifest(collectionID, 1).GetSnapshots(), 1)

@@ -78,3 +78,31 @@ func TestOutdatedDirectoryIsNotTakenForAnInterruptedCreation(t *testing.T) {
 		})
 	}
 }
+
+func TestObjectsOfACreationThatArriveAfterATrimAreNoDamage(t *testing.T) {
+	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+		otherID := c.createCollection("other", 1, noMetric)
+		collectionID, err := c.commitCreation(func() { c.rejectLeaderPuts(catalog.DirectoryKey) })
+		require.Error(t, err)
+		lateObjects := map[string][]byte{}
+		c.failOver(func() {
+			prefix := catalog.FormatCollectionPrefix(collectionID)
+			for _, key := range c.listKeys(prefix) {
+				lateObjects[key] = c.readObject(key)
+				c.replaceObject(key, nil)
+				c.replaceObject(catalog.ShadowsPrefix+key, nil)
+			}
+		})
+		c.insertAndFlush(otherID, 0, 100)
+		c.waitUntil(time.Minute, "the first trim", func() bool { return c.getTrimPoint() > 1 })
+		for key, data := range lateObjects {
+			c.replaceObject(key, data)
+		}
+		time.Sleep(10 * time.Minute)
+		require.Empty(t, c.manager.ListDamages())
+		require.Len(t, c.mirror.GetDirectory().GetCollections(), 1)
+		trimPoint := c.getTrimPoint()
+		c.insertAndFlush(otherID, 100, 100)
+		c.waitUntil(time.Minute, "the next trim", func() bool { return c.getTrimPoint() > trimPoint })
+	})
+}

@@ -225,10 +225,13 @@ func TestSnapshotThatAnOldDirectoryLacksKeepsItsFilesAndIsRecovered(t *testing.T
 				c.insertAndFlush(1, 0, 300)
 				c.compact(1)
 				time.Sleep(settleDelay)
-				require.Len(t, c.manager.ListDamages(), 1)
-				require.False(t, c.manager.ListDamages()[0].GetBlocking())
-
-				require.Empty(t, c.repair().GetRemaining())
+				if hasEntry {
+					require.Empty(t, c.manager.ListDamages())
+				} else {
+					require.Len(t, c.manager.ListDamages(), 1)
+					require.False(t, c.manager.ListDamages()[0].GetBlocking())
+					require.Empty(t, c.repair().GetRemaining())
+				}
 				names := slices.Collect(maps.Keys(c.mirror.GetDirectory().GetSnapshots()))
 				require.Len(t, names, 1)
 				require.Equal(t, hasEntry, names[0] == "backup")

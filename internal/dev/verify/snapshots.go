@@ -11,7 +11,6 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/dev/history"
 	"github.com/segue-db/segue/internal/ops/backup"
-	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const (
@@ -107,8 +106,9 @@ func (r *run) exerciseSnapshots(ctx context.Context, random *rand.Rand) {
 func (r *run) dropUnused(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	snapshotNames, err := r.listSnapshotNames(ctx)
-	for _, name := range snapshotNames {
+	listed, err := r.admin.ListSnapshots(ctx)
+	for _, status := range listed {
+		name := status.GetName()
 		isOfFailedBackup := r.haveBackupsEnded.Load() && strings.HasPrefix(name, backup.SnapshotPrefix)
 		if isOfFailedBackup || strings.HasPrefix(name, r.prefix) &&
 			!slices.ContainsFunc(r.snapshots, func(s *snapshot) bool { return s.name == name }) {
@@ -140,29 +140,4 @@ func (r *run) checkSnapshots(ctx context.Context) error {
 	}
 	r.snapshots = nil
 	return retryUntilSuccess(ctx, recoveryTimeout, r.dropUnused)
-}
-
-// listSnapshotNames includes the creations that a failed leader has left incomplete, which ListSnapshots omits. Only an
-// operator releases those, because an outdated directory shows a complete snapshot in the same way.
-func (r *run) listSnapshotNames(ctx context.Context) (names []string, err error) {
-	listed, err := r.admin.ListSnapshots(ctx)
-	for _, status := range listed {
-		names = append(names, status.GetName())
-	}
-	if err != nil || r.cluster == nil {
-		return names, err
-	}
-	store, err := r.connectStore()
-	if err != nil {
-		return names, err
-	}
-	directory, err := catalog.New(store).ReadDirectory(ctx)
-	epoch := directory.GetHeader().GetEpoch()
-	for name, snapshot := range directory.GetSnapshots() {
-		// A leader must release the failed creations of its own term by itself.
-		if !snapshot.GetComplete() && !catalog.IsAttemptOfEpoch(snapshot.GetId(), epoch) {
-			names = append(names, name)
-		}
-	}
-	return names, err
 }

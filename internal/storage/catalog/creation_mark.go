@@ -16,6 +16,9 @@ import (
 // in a copy of the record, after a flush of rows, or once a leader that ignores it may have acknowledged a repetition.
 const creationMarkAttribute = "catalog.creating"
 
+// maxLateCreationAge is in epochs.
+const maxLateCreationAge = 16
+
 func computeCreationMark(collectionID, epoch uint64, contents map[uint32]*seguepb.ShardContents) []byte {
 	digest := sha256.New()
 	fmt.Fprintln(digest, collectionID, epoch)
@@ -62,6 +65,11 @@ func (m *Mirror) clearCreationMark(ctx context.Context, collectionID uint64) err
 // IsCreationInterrupted reports whether the previous leader began a collection that the directory had lost, did not
 // acknowledge it, and whether the collection still has only its first files. The log may have rows of it.
 func (m *Mirror) IsCreationInterrupted(directory *seguepb.Directory, collectionID uint64) bool {
+	return m.isUnacknowledgedCreation(directory, collectionID, m.Epoch()-1)
+}
+
+// isUnacknowledgedCreation is IsCreationInterrupted for the leader of epoch.
+func (m *Mirror) isUnacknowledgedCreation(directory *seguepb.Directory, collectionID, epoch uint64) bool {
 	record, contents := m.GetCollection(collectionID), map[uint32]*seguepb.ShardContents{}
 	for _, shard := range record.GetShards() {
 		manifest := m.GetManifest(collectionID, shard.GetId())
@@ -71,10 +79,34 @@ func (m *Mirror) IsCreationInterrupted(directory *seguepb.Directory, collectionI
 		contents[shard.GetId()] = manifest.GetContents()
 	}
 	return directory.GetCollections()[FormatReservedName(collectionID, "")] == collectionID && !HasUndropMark(record) &&
-		bytes.Equal(
-			record.GetAttributes()[creationMarkAttribute],
-			computeCreationMark(collectionID, m.Epoch()-1, contents),
-		)
+		bytes.Equal(record.GetAttributes()[creationMarkAttribute], computeCreationMark(collectionID, epoch, contents))
+}
+
+// AdvanceLateCreation raises the flush sequences of an unacknowledged creation to the trim points, and reports whether
+// one was lower. A deposed leader's objects can arrive after later leaders have trimmed, which they do only without a
+// collection that has no objects, and so no rows.
+func (m *Mirror) AdvanceLateCreation(ctx context.Context, collectionID uint64) (isAdvanced bool, err error) {
+	isUnacknowledged := false
+	for age := uint64(1); age < min(m.Epoch(), maxLateCreationAge+1) && !isUnacknowledged; age++ {
+		isUnacknowledged = m.isUnacknowledgedCreation(m.GetDirectory(), collectionID, m.Epoch()-age)
+	}
+	if !isUnacknowledged {
+		return false, nil
+	}
+	for _, shard := range m.GetCollection(collectionID).GetShards() {
+		_, err := m.UpdateManifest(ctx, collectionID, shard.GetId(), func(manifest *seguepb.Manifest) error {
+			trimPoint := m.GetTrimPoint(shard.GetLog())
+			if manifest.GetContents() == nil || max(manifest.GetContents().GetFlushSequence(), 1) >= trimPoint {
+				return ErrUnchanged
+			}
+			manifest.Contents.FlushSequence, isAdvanced = trimPoint, true
+			return nil
+		})
+		if err != nil {
+			return isAdvanced, err
+		}
+	}
+	return isAdvanced, nil
 }
 
 // PurgeInterruptedCreation hands a collection to garbage collection if IsCreationInterrupted. The caller has flushed it.
