@@ -1305,13 +1305,15 @@ func (x *NodeStatus) GetMemoryLimitBytes() uint64 {
 }
 
 type CollectionStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Aliases       []string               `protobuf:"bytes,3,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	Shards        []*ShardStatus         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Aliases []string               `protobuf:"bytes,3,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	Shards  []*ShardStatus         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The TTL that a restore has turned off, until a client sets or drops one.
+	SuspendedTtlSeconds int64 `protobuf:"varint,5,opt,name=suspended_ttl_seconds,json=suspendedTtlSeconds,proto3" json:"suspended_ttl_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CollectionStatus) Reset() {
@@ -1370,6 +1372,13 @@ func (x *CollectionStatus) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *CollectionStatus) GetSuspendedTtlSeconds() int64 {
+	if x != nil {
+		return x.SuspendedTtlSeconds
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1909,12 +1918,13 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x0fdrain_cancelled\x18\x1b \x01(\bR\x0edrainCancelled\x12;\n" +
 	"\x0erequest_counts\x18( \x01(\v2\x14.segue.RequestCountsR\rrequestCounts\x12*\n" +
 	"\x11memory_used_bytes\x18) \x01(\x04R\x0fmemoryUsedBytes\x12,\n" +
-	"\x12memory_limit_bytes\x18* \x01(\x04R\x10memoryLimitBytes\"|\n" +
+	"\x12memory_limit_bytes\x18* \x01(\x04R\x10memoryLimitBytes\"\xb0\x01\n" +
 	"\x10CollectionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaliases\x18\x03 \x03(\tR\aaliases\x12*\n" +
-	"\x06shards\x18\x04 \x03(\v2\x12.segue.ShardStatusR\x06shards\"\xd8\x01\n" +
+	"\x06shards\x18\x04 \x03(\v2\x12.segue.ShardStatusR\x06shards\x122\n" +
+	"\x15suspended_ttl_seconds\x18\x05 \x01(\x03R\x13suspendedTtlSeconds\"\xd8\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12\x1b\n" +

@@ -2190,6 +2190,10 @@ type RecordedCall struct {
 	// Set if a call with another request may have changed one of those names since.
 	IsOvertaken   bool  `protobuf:"varint,5,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
 	CreatedUnixMs int64 `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// The client marks each of its resends, so the entry stays after its delivery notice.
+	HasMarkedResends bool `protobuf:"varint,7,opt,name=has_marked_resends,json=hasMarkedResends,proto3" json:"has_marked_resends,omitempty"`
+	// That notice has arrived, and only a marked resend matches the entry. Releases up to 0.6.0 match any equal call.
+	IsDelivered   bool `protobuf:"varint,8,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2264,6 +2268,20 @@ func (x *RecordedCall) GetCreatedUnixMs() int64 {
 		return x.CreatedUnixMs
 	}
 	return 0
+}
+
+func (x *RecordedCall) GetHasMarkedResends() bool {
+	if x != nil {
+		return x.HasMarkedResends
+	}
+	return false
+}
+
+func (x *RecordedCall) GetIsDelivered() bool {
+	if x != nil {
+		return x.IsDelivered
+	}
+	return false
 }
 
 // The processes that may renew a log's lease through the etcd in ClusterRecord.etcd_id.
@@ -2649,7 +2667,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x02 \x01(\tR\n" +
 	"collection\x12\x1a\n" +
-	"\bdatabase\x18\x03 \x01(\tR\bdatabase\"\xd2\x01\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase\"\xa3\x02\n" +
 	"\fRecordedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12#\n" +
@@ -2657,7 +2675,9 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\vname_hashes\x18\x04 \x03(\x06R\n" +
 	"nameHashes\x12!\n" +
 	"\fis_overtaken\x18\x05 \x01(\bR\visOvertaken\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"\xba\x01\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12,\n" +
+	"\x12has_marked_resends\x18\a \x01(\bR\x10hasMarkedResends\x12!\n" +
+	"\fis_delivered\x18\b \x01(\bR\visDelivered\"\xba\x01\n" +
 	"\tLogOwners\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x124\n" +
 	"\x06owners\x18\x02 \x03(\v2\x1c.segue.LogOwners.OwnersEntryR\x06owners\x1aJ\n" +

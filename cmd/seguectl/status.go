@@ -144,6 +144,16 @@ func printCollections(table io.Writer, collections []admin.CollectionReport, lis
 			strings.Join(collection.Aliases, " "),
 		)
 	}
+	for _, collection := range collections {
+		if collection.SuspendedTTLSeconds > 0 {
+			fmt.Fprintf(
+				table,
+				"%s was restored, and its rows do not expire until you set collection.ttl.seconds (it was %d)\n",
+				collection.Name,
+				collection.SuspendedTTLSeconds,
+			)
+		}
+	}
 	if fmt.Fprintln(table); !listsShards {
 		return
 	}

@@ -33,7 +33,7 @@ With the field added through every proxy, and a partial upsert through each righ
 
 ## Expiry
 
-Reads filter by the proxy's clock, so expiry is prompt. Removal follows a stored clock that advances at most 10% faster than the leader's monotonic time, so a jump ahead erases nothing at once.
+[The cluster time](cluster-time.md) has replaced this design. Reads filter by the proxy's clock, so expiry is prompt. Removal follows a stored clock that advances at most 10% faster than the leader's monotonic time, so a jump ahead erases nothing at once.
 The first version also let that clock follow a jump back, after which removal would have paused for ten times the jump.
 
 ## Measurements

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -21,7 +22,9 @@ func (m *Manager) ListCollections() (collections []*seguepb.CollectionStatus) {
 		if catalog.IsReservedName(name) {
 			continue
 		}
-		listed := &seguepb.CollectionStatus{Name: name, Id: id, Aliases: aliases[id]}
+		listed := &seguepb.CollectionStatus{Name: name, Id: id, Aliases: aliases[id],
+			SuspendedTtlSeconds: schema.GetSuspendedTTL(m.cluster.Mirror.GetCollection(id)),
+		}
 		if collection := m.collections[id]; collection != nil {
 			for _, shard := range collection.shards {
 				listed.Shards = append(listed.Shards, m.describeShardLocked(shard))

@@ -1,8 +1,10 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -17,6 +19,8 @@ const (
 	MaxTTLSeconds = 3_155_760_000
 	// The expiry clock is stored once per tenth of the TTL, within these bounds.
 	minExpiryInterval, maxExpiryInterval = 2 * time.Second, 10 * time.Minute
+	// suspendedTTLAttribute has the TTL of a restored collection's source, in decimal seconds.
+	suspendedTTLAttribute = "catalog.suspended_ttl_seconds"
 )
 
 // GetExpiryInterval returns the time between two calls of AdvanceExpiry for a collection with a TTL.
@@ -64,6 +68,7 @@ func raiseCutoff(record *seguepb.CollectionRecord, timeMs int64) {
 // two removes no live row. The rows that have expired stay removed, unless the expiry clock is over two intervals behind.
 func SetTTL(record *seguepb.CollectionRecord, ttlSeconds int64, readingsMs ...int64) error {
 	schema, earliestMs, latestMs := record.GetSchema(), slices.Min(readingsMs), slices.Max(readingsMs)
+	delete(record.Attributes, suspendedTTLAttribute)
 	switch {
 	case ttlSeconds < 0 || ttlSeconds > MaxTTLSeconds:
 		return fmt.Errorf("the TTL is %d seconds, outside [0, %d]", ttlSeconds, int64(MaxTTLSeconds))
@@ -98,8 +103,24 @@ func FreezeExpiry(record *seguepb.CollectionRecord, createdTime *seguepb.Cluster
 // DisableTTL makes the record of a snapshot keep the rows that were live at its creation, so that a restore of an old
 // snapshot is not empty.
 func DisableTTL(record *seguepb.CollectionRecord, snapshotUnixMs int64) {
+	ttlSeconds := cmp.Or(record.GetSchema().GetTtlSeconds(), GetSuspendedTTL(record))
 	_ = SetTTL(record, 0, snapshotUnixMs) // 0 is a valid TTL.
+	if ttlSeconds > 0 {
+		if record.Attributes == nil {
+			record.Attributes = map[string][]byte{}
+		}
+		record.Attributes[suspendedTTLAttribute] = strconv.AppendInt(nil, ttlSeconds, 10)
+	}
 	if removal := record.GetRowRemoval(); removal != nil {
 		removal.ClockUnixMs = max(removal.GetClockUnixMs(), removal.GetCutoffUnixMs())
 	}
+}
+
+// GetSuspendedTTL returns the TTL in seconds that DisableTTL has turned off, or 0 once a client has set or dropped one.
+func GetSuspendedTTL(record *seguepb.CollectionRecord) (ttlSeconds int64) {
+	// A leader up to 0.6.0 keeps the attribute.
+	if record.GetSchema().GetTtlSeconds() == 0 {
+		ttlSeconds, _ = strconv.ParseInt(string(record.GetAttributes()[suspendedTTLAttribute]), 10, 64)
+	}
+	return ttlSeconds
 }

@@ -98,3 +98,15 @@ func TestOneWrongClockOfTwoRemovesAndHidesNoLiveRow(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreKeepsTheTTLSuspendedUntilAClientSetsOrDropsOne(t *testing.T) {
+	for _, ttlSeconds := range []int64{0, 5} {
+		record := newExpiringRecord(t)
+		for range 2 {
+			DisableTTL(record, expiryStartMs)
+			require.EqualValues(t, expiryTTLSeconds, GetSuspendedTTL(record))
+		}
+		require.NoError(t, SetTTL(record, ttlSeconds, expiryStartMs))
+		require.Empty(t, record.GetAttributes())
+	}
+}

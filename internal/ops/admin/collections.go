@@ -21,6 +21,8 @@ type CollectionReport struct {
 	SizeBytes        uint64        `json:"size_bytes"`
 	UnconvertedBytes uint64        `json:"unconverted_bytes"`
 	Shards           []ShardReport `json:"shards"`
+	// SuspendedTTLSeconds is the TTL that a restore has turned off, or 0.
+	SuspendedTTLSeconds int64 `json:"suspended_ttl_seconds"`
 }
 
 // ShardReport is the JSON form of a shard's status.
@@ -65,7 +67,7 @@ func newCollectionReports(collections []*seguepb.CollectionStatus) []CollectionR
 	for _, collection := range collections {
 		report := CollectionReport{
 			Name: collection.GetName(), ID: collection.GetId(), Aliases: append([]string{}, collection.GetAliases()...),
-			Shards: []ShardReport{},
+			Shards: []ShardReport{}, SuspendedTTLSeconds: collection.GetSuspendedTtlSeconds(),
 		}
 		for _, shard := range collection.GetShards() {
 			report.RowCount += shard.GetRowCount()

@@ -76,6 +76,18 @@ func matchPartitions(collection *Collection, ids []uint64) *seguepb.Expression {
 	return filter.MatchValues(field, &column.Column{Width: 8, Data: column.Cast[byte](ids)})
 }
 
+// excludePartitions returns the filter of the rows outside the partitions with ids, or nil if those were dropped. It
+// also matches a partition that collection lacks yet, since a creation does not raise the schema's epoch.
+func excludePartitions(collection *Collection, ids []uint64) *seguepb.Expression {
+	field := schema.FindHiddenField(getSchema(collection), schema.PartitionField)
+	existingIDs := listOtherPartitionIDs(collection, nil)
+	existingIDs = slices.DeleteFunc(existingIDs, func(id uint64) bool { return !slices.Contains(ids, id) })
+	if field == nil || len(existingIDs) == 0 {
+		return nil
+	}
+	return filter.ExcludeGroups(field, &column.Column{Width: 8, Data: column.Cast[byte](existingIDs)})
+}
+
 // selectLoadedPartitions returns the filter of a read of the partitions with names, or of all loaded ones without a
 // name. It may be nil.
 func selectLoadedPartitions(collection *Collection, names []string) (*seguepb.Expression, error) {
@@ -85,7 +97,7 @@ func selectLoadedPartitions(collection *Collection, names []string) (*seguepb.Ex
 	case err != nil || len(ids) == 0 && len(releasedIDs) == 0:
 		return nil, err
 	case len(ids) == 0:
-		ids = listOtherPartitionIDs(collection, releasedIDs)
+		return excludePartitions(collection, releasedIDs), nil
 	case containsAny(releasedIDs, ids):
 		return nil, NewError(ErrCollectionNotLoaded, "one of the partitions %.255q was released", names)
 	}
@@ -143,13 +155,15 @@ func (s *Server) DropPartition(ctx context.Context, request *milvuspb.DropPartit
 		return nil, newInvalidError("the partition %s cannot be dropped", defaultPartition)
 	}
 	collection, err := s.backend.FindCollection(ctx, request.GetCollectionName())
-	if err != nil || getSchema(collection).GetLastPartitionId() == 0 {
-		return toStatus(err)
+	if err != nil {
+		return nil, err
 	}
-	return s.alterSchema(ctx, "named partitions", &seguepb.AlterCollectionRequest{
-		CollectionId: collection.GetCollection().GetId(),
-		SchemaChange: &seguepb.SchemaChange{Change: &seguepb.SchemaChange_DroppedPartition{DroppedPartition: name}},
-	})
+	drop := &seguepb.SchemaChange{Change: &seguepb.SchemaChange_DroppedPartition{DroppedPartition: name}}
+	change := &seguepb.AlterCollectionRequest{CollectionId: collection.GetCollection().GetId()}
+	if change.SchemaChange, err = s.selectRemoval(ctx, drop); err != nil {
+		return nil, err
+	}
+	return toStatus(s.backend.AlterCollection(ctx, change))
 }
 
 // HasPartition reports whether a partition has the name.
@@ -177,10 +191,20 @@ func (s *Server) ShowPartitions(
 		return nil, err
 	}
 	response := &milvuspb.ShowPartitionsResponse{Status: newSuccess()}
+	//nolint:staticcheck // The Java SDK sends it.
+	releasedIDs, onlyLoaded := listReleasedPartitionIDs(collection), request.GetType() == milvuspb.ShowType_InMemory
 	for _, partition := range listPartitions(collection) {
 		if len(ids) > 0 && !slices.Contains(ids, partition.GetId()) {
 			continue
 		}
+		var loadPercent int64
+		if checkNotReleased(collection) == nil && !slices.Contains(releasedIDs, partition.GetId()) {
+			loadPercent = getLoadPercent(collection)
+		} else if onlyLoaded && len(ids) == 0 {
+			continue
+		}
+		//nolint:staticcheck // The Java SDK waits for a load with it.
+		response.InMemoryPercentages = append(response.InMemoryPercentages, loadPercent)
 		response.PartitionNames = append(response.PartitionNames, partition.GetName())
 		response.PartitionIDs = append(response.PartitionIDs, int64(partition.GetId()<<32)+getCollectionID(collection))
 		response.CreatedTimestamps = append(response.CreatedTimestamps, makeTimestamp(partition.GetCreatedUnixMs()))
@@ -234,7 +258,7 @@ func (s *Server) LoadPartitions(
 	return toStatus(s.alterIfUnchanged(ctx, request.GetCollectionName(),
 		func(collection *Collection) (*seguepb.AlterCollectionRequest, error) {
 			ids, err := findRequiredPartitionIDs(collection, request.GetPartitionNames())
-			if isLoadRequested(collection) {
+			if checkNotReleased(collection) == nil {
 				ids = append(ids, listOtherPartitionIDs(collection, listReleasedPartitionIDs(collection))...)
 			}
 			change := planLoadedPartitions(collection, ids)

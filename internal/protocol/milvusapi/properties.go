@@ -67,8 +67,12 @@ func planPropertyChange(
 	attributes, originals := map[string][]byte{}, decodeAttributes[string](collection, originalPrefix)
 	for _, name := range removedNames {
 		attributes[propertyPrefix+name] = nil
+		if overriddenKeys[name] != "" {
+			// If collection is outdated and lacks the original, the leader then finds a change, and checks the revision.
+			attributes[originalPrefix+name] = nil
+		}
 		if original, isOverridden := originals[name]; isOverridden {
-			attributes[overriddenKeys[name]], attributes[originalPrefix+name] = []byte(original), nil
+			attributes[overriddenKeys[name]] = []byte(original)
 		}
 	}
 	for name := range toMap(properties) {
@@ -81,6 +85,16 @@ func planPropertyChange(
 		}
 	}
 	return attributes, addProperties(attributes, getSchema(collection), properties)
+}
+
+// dependsOnOriginals reports whether a result of planPropertyChange holds only for the record that it was planned on.
+func dependsOnOriginals(attributes map[string][]byte) bool {
+	for attribute := range attributes {
+		if strings.HasPrefix(attribute, originalPrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsLabelProperty reports whether neither Milvus nor Segue interprets the property with name.

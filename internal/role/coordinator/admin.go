@@ -35,6 +35,20 @@ func (c *coordinator) callOperator(
 	})
 }
 
+// changeCluster is callOperator for an action on the cluster record. It returns when the record's shadow has the change,
+// so that a rollback of the record cannot undo it unnoticed.
+func (c *coordinator) changeCluster(
+	ctx context.Context,
+	action func(context.Context, *term) error,
+) (*seguepb.ClusterStatus, error) {
+	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+		if err := action(ctx, t); err != nil {
+			return err
+		}
+		return c.catalog.StoreClusterShadow(ctx, c.keeper.GetCluster())
+	})
+}
+
 func (t *term) getStatus() *seguepb.ClusterStatus {
 	result := t.scheduler.getStatus()
 	result.Storage = t.maintainer.GetStorageStatus()
@@ -78,7 +92,7 @@ func (c *coordinator) FinalizeUpgrade(
 	ctx context.Context,
 	request *seguepb.FinalizeUpgradeRequest,
 ) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(
+	return c.changeCluster(
 		ctx,
 		func(ctx context.Context, t *term) error { return t.upgrader.finalizeUpgrade(ctx, request) },
 	)
@@ -89,7 +103,7 @@ func (c *coordinator) CancelUpgrade(
 	ctx context.Context,
 	_ *seguepb.CancelUpgradeRequest,
 ) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(ctx, func(ctx context.Context, t *term) error { return t.upgrader.cancelUpgrade(ctx) })
+	return c.changeCluster(ctx, func(ctx context.Context, t *term) error { return t.upgrader.cancelUpgrade(ctx) })
 }
 
 // DrainNodes implements seguepb.AdminServer.
@@ -113,7 +127,7 @@ func (c *coordinator) SetConversion(
 	ctx context.Context,
 	request *seguepb.SetConversionRequest,
 ) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+	return c.changeCluster(ctx, func(ctx context.Context, t *term) error {
 		cluster, err := c.keeper.Update(ctx, func(cluster *seguepb.ClusterRecord) error {
 			if request.Paused != nil {
 				cluster.ConversionPaused = request.GetPaused()
@@ -145,7 +159,7 @@ func (c *coordinator) CreateSnapshot(
 		target := getSnapshotTarget(request)
 		err := t.editor.runCall(ctx, target, func(ctx context.Context) error {
 			if t.mirror.GetDirectory().GetSnapshots()[request.GetName()].GetComplete() {
-				return nil
+				return t.editor.history.recordUnchangedCall(ctx, 0, target.name)
 			}
 			return t.editor.history.beginChange(ctx, 0, target.name)
 		})
@@ -177,10 +191,12 @@ func (c *coordinator) DropSnapshot(
 	return callLeader(ctx, c, func(ctx context.Context, t *term) (list *seguepb.SnapshotList, err error) {
 		target := getSnapshotTarget(request)
 		err = t.editor.runCall(ctx, target, func(ctx context.Context) (err error) {
-			if t.mirror.GetDirectory().GetSnapshots()[request.GetName()] != nil {
-				if err := t.editor.history.beginChange(ctx, 0, target.name); err != nil {
-					return err
-				}
+			recordCall := t.editor.history.beginChange
+			if t.mirror.GetDirectory().GetSnapshots()[request.GetName()] == nil {
+				recordCall = t.editor.history.recordUnchangedCall
+			}
+			if err := recordCall(ctx, 0, target.name); err != nil {
+				return err
 			}
 			list, err = t.maintainer.DropSnapshot(ctx, request)
 			return err
@@ -208,7 +224,7 @@ func (c *coordinator) RestoreSnapshot(
 			if err := cmp.Or(catalog.CheckNameIsFree(directory, target.name, 0), sizeError); err != nil {
 				return err
 			}
-			if err := t.editor.prepareCreation(ctx, target.name); err != nil {
+			if err := t.editor.prepareCreation(ctx, target.name, record.GetSchema()); err != nil {
 				return err
 			}
 			if err := t.editor.history.beginChange(ctx, 0, target.name); err != nil {

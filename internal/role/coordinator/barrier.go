@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -109,9 +110,12 @@ func (e *catalogEditor) finishNameChanges(ctx context.Context) error {
 	return e.runBarrier(ctx, e.lastNameChange)
 }
 
-// prepareCreation requires the slot. It fails unless a new collection may have name.
-func (e *catalogEditor) prepareCreation(ctx context.Context, name string) error {
+// prepareCreation requires the slot. It fails unless a new collection with collectionSchema may have name.
+func (e *catalogEditor) prepareCreation(ctx context.Context, name string, collectionSchema *seguepb.Schema) error {
 	if err := catalog.CheckNameIsFree(e.mirror.GetDirectory(), name, 0); err != nil {
+		return err
+	}
+	if err := e.checkProxiesKnowAddedFields(ctx, name, collectionSchema); err != nil {
 		return err
 	}
 	return e.finishNameChanges(ctx)

@@ -22,8 +22,14 @@ import (
 
 const (
 	// callRetention exceeds the 210 s for which pymilvus resends a call, and the difference of two leaders' clocks.
-	callRetention        = 10 * time.Minute
+	callRetention = 10 * time.Minute
+	// A change is refused while maxRecordedCallCount calls are retained.
 	maxRecordedCallCount = 1 << 14
+	// Beyond maxUnchangedCallCount calls that have changed nothing, the oldest of them is forgotten. Its resend then
+	// equals a call whose first attempt never arrived.
+	maxUnchangedCallCount = maxRecordedCallCount / 4
+	// unchangedCallTimeout bounds how long such a call waits for the bucket.
+	unchangedCallTimeout = time.Second
 	// noticeTimeout is how long after the end of a call an equal one waits for its delivery notice. The wait only
 	// prevents refusals.
 	noticeTimeout      = 2 * time.Second
@@ -34,6 +40,14 @@ var errResendOvertaken = status.Error(codes.Unknown, "this call changed nothing,
 	"an equal call that another change has followed; read the state, and repeat the call if it is still needed "+
 	"(with a new idempotency key, if it has one)")
 
+var errHistoryFull = status.Errorf(
+	codes.Unavailable,
+	"this call changed nothing, because %d catalog calls of the last "+
+		"%s can still be resent, which is the limit",
+	maxRecordedCallCount,
+	callRetention,
+)
+
 // recordedCall is a seguepb.RecordedCall with the state that ends with the term.
 type recordedCall struct {
 	// stored is replaced, never modified.
@@ -43,6 +57,8 @@ type recordedCall struct {
 	confirmationTime time.Duration
 	// endTime is zero while the call runs.
 	endTime time.Time
+	// isUnchanged is set for a call of this term that has found its effect present.
+	isUnchanged bool
 }
 
 // callHistory keeps a client's resend of a catalog call from undoing a later change. It stores each call before its
@@ -113,7 +129,7 @@ func (h *callHistory) storeCalls(ctx context.Context) error {
 		return nil
 	}
 	h.mutex.Lock()
-	h.calls = slices.DeleteFunc(h.calls[max(len(h.calls)-maxRecordedCallCount, 0):], (*recordedCall).isExpired)
+	h.calls = slices.DeleteFunc(h.calls, (*recordedCall).isExpired)
 	version, calls := h.version, make([]*seguepb.RecordedCall, len(h.calls))
 	for index, call := range h.calls {
 		calls[index] = call.stored
@@ -144,8 +160,10 @@ func (h *callHistory) listEarlierAttemptsLocked(ctx context.Context) (attempts [
 	}
 	for _, recorded := range h.calls {
 		id := recorded.stored.GetId()
+		// A load balancer that terminates HTTP/2 can lose a response that it has acknowledged, so a mark outranks that.
+		isAnswered := recorded.stored.GetIsDelivered() || slices.Contains(call.AnsweredIDs, id)
 		mayBeResent := recorded.stored.GetRequestHash() == call.RequestHash && !call.IsFirstAttempt &&
-			recorded.confirmationTime < startTime && !slices.Contains(call.AnsweredIDs, id)
+			recorded.confirmationTime < startTime && (!isAnswered || call.IsMarkedResend)
 		if (id == call.ID || mayBeResent) && !recorded.isExpired() {
 			attempts = append(attempts, recorded)
 		}
@@ -187,50 +205,127 @@ func (h *callHistory) recordCall(ctx context.Context, collectionID uint64, names
 	if err := h.loadCalls(ctx); err != nil {
 		return err
 	}
-	call := precondition.GetCall(ctx)
-	stored := &seguepb.RecordedCall{
-		Id: call.ID, RequestHash: call.RequestHash, CollectionId: collectionID, CreatedUnixMs: time.Now().UnixMilli(),
+	added := newRecordedCall(ctx, collectionID, names)
+	isAdded, err := h.addCall(added)
+	if err != nil {
+		return err
 	}
-	for _, name := range names {
-		stored.NameHashes = append(stored.NameHashes, xxhash.Sum64String(name))
-	}
-	isAdded := h.addCall(&recordedCall{stored: stored, confirmationTime: getEditToken(ctx).issueTime})
-	err := h.storeCalls(ctx)
-	if err != nil && isAdded {
+	if err = h.storeCalls(ctx); err != nil && isAdded {
 		// The call has no effect, so its resend may have one.
-		h.removeCall(call.ID)
+		h.removeCall(added.stored.GetId())
 	}
 	return err
 }
 
-// addCall marks the other calls on the names of added as overtaken. It adds no call twice, and none without an ID.
-func (h *callHistory) addCall(added *recordedCall) (isAdded bool) {
+// recordUnchangedCall requires the editor's slot. It records a call that changes nothing, and so overtakes no other. The
+// next change stores it before its own effect, if storeUnchangedCall has not.
+func (h *callHistory) recordUnchangedCall(ctx context.Context, collectionID uint64, names ...string) error {
+	added := newRecordedCall(ctx, collectionID, names)
+	if added.isUnchanged = true; added.stored.GetId() == 0 {
+		return nil
+	}
+	if err := h.loadCalls(ctx); err != nil {
+		return err
+	}
+	_, err := h.addCall(added)
+	return err
+}
+
+// storeUnchangedCall follows the release of the slot, so that concurrent calls share one swap. It lets the next leader
+// know the call of ctx. A failure leaves the call in memory, and must not fail a load in a full bucket.
+func (h *callHistory) storeUnchangedCall(ctx context.Context) {
+	h.mutex.Lock()
+	index := h.findCallLocked(precondition.GetCall(ctx).ID)
+	isUnchanged := index >= 0 && h.calls[index].isUnchanged
+	h.mutex.Unlock()
+	if isUnchanged {
+		_ = waitAtMost(ctx, unchangedCallTimeout, h.storeCalls)
+	}
+}
+
+func newRecordedCall(ctx context.Context, collectionID uint64, names []string) *recordedCall {
+	call := precondition.GetCall(ctx)
+	stored := &seguepb.RecordedCall{
+		Id: call.ID, RequestHash: call.RequestHash, CollectionId: collectionID, CreatedUnixMs: time.Now().UnixMilli(),
+		HasMarkedResends: call.IsFirstAttempt || call.IsMarkedResend,
+	}
+	for _, name := range names {
+		stored.NameHashes = append(stored.NameHashes, xxhash.Sum64String(name))
+	}
+	return &recordedCall{stored: stored, confirmationTime: getEditToken(ctx).issueTime}
+}
+
+// addCall marks the other calls on the names of a change as overtaken. It adds no call twice, and none without an ID.
+func (h *callHistory) addCall(added *recordedCall) (isAdded bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isAdded = added.stored.GetId() != 0
+	if index := h.findCallLocked(added.stored.GetId()); index >= 0 {
+		call := h.calls[index]
+		call.endTime, call.isUnchanged = time.Time{}, call.isUnchanged && added.isUnchanged
+	} else if isAdded = added.stored.GetId() != 0; isAdded {
+		if err := h.appendCallLocked(added); err != nil {
+			return false, err
+		}
+	}
+	if added.isUnchanged {
+		return isAdded, nil
+	}
 	isChangedName := func(nameHash uint64) bool { return slices.Contains(added.stored.GetNameHashes(), nameHash) }
 	for _, call := range h.calls {
-		if call.stored.GetId() == added.stored.GetId() {
-			isAdded, call.endTime = false, time.Time{}
-		}
 		isEqual := call.stored.GetRequestHash() == added.stored.GetRequestHash()
 		if !isEqual && slices.ContainsFunc(call.stored.GetNameHashes(), isChangedName) {
 			call.markOvertaken()
 			h.version++
 		}
 	}
-	if isAdded {
-		h.calls = append(h.calls, added)
-		h.version++
+	return isAdded, nil
+}
+
+// appendCallLocked forgets no change that can still be resent.
+func (h *callHistory) appendCallLocked(added *recordedCall) error {
+	h.calls = slices.DeleteFunc(h.calls, (*recordedCall).isExpired)
+	unchangedCount, oldestIndex := 0, -1
+	for index, call := range slices.Backward(h.calls) {
+		if call.isUnchanged {
+			unchangedCount, oldestIndex = unchangedCount+1, index
+		}
 	}
-	return isAdded
+	switch isFull := len(h.calls) >= maxRecordedCallCount; {
+	case isFull && unchangedCount > 0 || added.isUnchanged && unchangedCount >= maxUnchangedCallCount:
+		h.calls = slices.Delete(h.calls, oldestIndex, oldestIndex+1)
+	case isFull && !added.isUnchanged:
+		return errHistoryFull
+	}
+	h.calls = append(h.calls, added)
+	h.version++
+	return nil
+}
+
+func (h *callHistory) findCallLocked(callID uint64) (index int) {
+	return slices.IndexFunc(h.calls, func(call *recordedCall) bool { return call.stored.GetId() == callID })
+}
+
+// recordDelivery keeps a call only for the resends that its client marks.
+func (h *callHistory) recordDelivery(callID uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index := h.findCallLocked(callID)
+	if index < 0 {
+		return
+	}
+	if call := h.calls[index]; call.stored.GetHasMarkedResends() {
+		call.stored = proto.CloneOf(call.stored)
+		call.stored.IsDelivered = true
+	} else {
+		h.calls = slices.Delete(h.calls, index, index+1)
+	}
+	h.version++
 }
 
 func (h *callHistory) removeCall(callID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	hasID := func(call *recordedCall) bool { return call.stored.GetId() == callID }
-	if index := slices.IndexFunc(h.calls, hasID); index >= 0 {
+	if index := h.findCallLocked(callID); index >= 0 {
 		h.calls = slices.Delete(h.calls, index, index+1)
 		h.version++
 	}
@@ -253,7 +348,8 @@ func (h *callHistory) runAfterNotices(ctx context.Context, runCall func() error)
 func (h *callHistory) waitForNotice(ctx context.Context, attempt *recordedCall) error {
 	for {
 		h.mutex.Lock()
-		isRecorded, endTime, attemptID := slices.Contains(h.calls, attempt), attempt.endTime, attempt.stored.GetId()
+		isRecorded := slices.Contains(h.listEarlierAttemptsLocked(ctx), attempt)
+		endTime, attemptID := attempt.endTime, attempt.stored.GetId()
 		h.mutex.Unlock()
 		switch {
 		case !isRecorded:
@@ -273,10 +369,11 @@ func (h *callHistory) finishCall(ctx context.Context) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var callIDs []uint64
+	callID := precondition.GetCall(ctx).ID
 	for _, attempt := range h.listEarlierAttemptsLocked(ctx) {
-		if id := attempt.stored.GetId(); id == precondition.GetCall(ctx).ID {
+		if id := attempt.stored.GetId(); id == callID {
 			attempt.endTime = time.Now()
-		} else if !attempt.endTime.IsZero() {
+		} else if !attempt.endTime.IsZero() && !attempt.stored.GetIsDelivered() {
 			callIDs = append(callIDs, id)
 		}
 	}
@@ -298,7 +395,7 @@ func (c *coordinator) ConfirmDelivery(
 		if err := history.loadCalls(storeContext); err != nil {
 			return nil, err
 		}
-		history.removeCall(notice.GetCallId())
+		history.recordDelivery(notice.GetCallId())
 		return &seguepb.DeliveryConfirmation{}, history.storeCalls(storeContext)
 	})
 }

@@ -35,7 +35,7 @@ func (c *coordinator) RehearseUpgrade(
 func (c *coordinator) SetConversionOrder(
 	ctx context.Context, request *seguepb.ConversionOrderRequest,
 ) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+	return c.changeCluster(ctx, func(ctx context.Context, t *term) error {
 		order, directory := &seguepb.ConversionOrder{HoldsOthers: request.GetHoldsOthers()}, t.mirror.GetDirectory()
 		for _, name := range request.GetCollectionNames() {
 			id := cmp.Or(directory.GetCollections()[name], directory.GetAliases()[name])

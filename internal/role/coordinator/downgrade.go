@@ -23,7 +23,7 @@ func (c *coordinator) Downgrade(
 	ctx context.Context,
 	request *seguepb.DowngradeRequest,
 ) (*seguepb.ClusterStatus, error) {
-	return c.callOperator(ctx, func(ctx context.Context, t *term) error {
+	return c.changeCluster(ctx, func(ctx context.Context, t *term) error {
 		if request.GetCancel() {
 			return t.upgrader.cancelDowngrade(ctx)
 		}

@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 func TestMoveByAnEarlierReleaseInvalidatesTheSchemaRevisionUntilTheLeaderStoresOne(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
+		c.addedFeatures = feature.BaselineCheck
 		c.startNodes(1, 2)
 		previousID := c.createCollection("items", 1)
 		c.dropCollection("items")

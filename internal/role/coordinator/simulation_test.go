@@ -45,6 +45,8 @@ type testCluster struct {
 	config  Config
 	// newMaintainer, if set before the first node starts, replaces idleMaintainer.
 	newMaintainer func() maintainer
+	// addedFeatures are those that the nodes have beside feature.Baseline.
+	addedFeatures feature.Set
 
 	mutex       sync.Mutex
 	nodes       map[string]*testNode
@@ -224,6 +226,7 @@ func (c *testCluster) startNode(id string, generation format.Generation, capabil
 		stop:         stop,
 		bucket:       c.store.NewClient(),
 	}
+	member.registration.Features |= uint64(c.addedFeatures)
 	if capabilities[0] == node.CapabilityCoordinate {
 		records := catalog.New(member.bucket)
 		env := &node.Env{

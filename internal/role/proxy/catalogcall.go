@@ -100,6 +100,7 @@ func newClientCall(ctx context.Context, method string, request proto.Message) (*
 		ID:             rand.Uint64() | 1,
 		RequestHash:    binary.LittleEndian.Uint64(digest[:]),
 		IsFirstAttempt: headers.IsFirstAttempt,
+		IsMarkedResend: milvusapi.IsMarkedAsResend(ctx),
 	}}, err
 }
 

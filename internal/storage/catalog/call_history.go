@@ -12,20 +12,23 @@ var callHistoryLocation = location{key: CallHistoryKey, kind: format.KindCallHis
 
 // CallHistoryFile is the stored call history. It is not safe for concurrent use.
 type CallHistoryFile struct {
-	mirror *Mirror
-	stored storedRecord
+	mirror         *Mirror
+	stored, shadow storedRecord
 }
 
-// OpenCallHistory reads the call history, which is empty if the object is absent or corrupt.
+// OpenCallHistory reads the later of the call history and its shadow. It is empty if both are absent or corrupt.
 func (m *Mirror) OpenCallHistory(ctx context.Context) (*CallHistoryFile, *seguepb.CallHistory, error) {
-	stored, err := m.catalog.load(ctx, callHistoryLocation)
-	if err != nil && !IsUnreadable(err) {
+	stored, shadow, err := m.catalog.loadWithShadow(ctx, callHistoryLocation)
+	if err != nil {
 		return nil, nil, err
 	}
-	return &CallHistoryFile{mirror: m, stored: stored}, stored.record.(*seguepb.CallHistory), nil
+	if isOlder(stored.record, shadow.record) {
+		stored.record = shadow.record
+	}
+	return &CallHistoryFile{m, stored, shadow}, stored.record.(*seguepb.CallHistory), nil
 }
 
-// ReplaceCalls stores calls, unless a coordinator of a later epoch has written the history.
+// ReplaceCalls stores calls and then their shadow, unless a coordinator of a later epoch has written the history.
 func (f *CallHistoryFile) ReplaceCalls(ctx context.Context, calls []*seguepb.RecordedCall) error {
 	replace := func(next Record) error {
 		next.(*seguepb.CallHistory).Calls = calls
@@ -36,6 +39,8 @@ func (f *CallHistoryFile) ReplaceCalls(ctx context.Context, calls []*seguepb.Rec
 		// The object was deleted, corrupted or rolled back, and stored has its current ETag.
 		stored, err = f.mirror.catalog.swap(ctx, callHistoryLocation, stored, f.mirror.epoch, replace)
 	}
-	f.stored = stored
+	if f.stored = stored; err == nil {
+		f.shadow, err = f.mirror.catalog.writeShadow(ctx, callHistoryLocation, stored.record, f.shadow)
+	}
 	return f.mirror.noteFence(err)
 }

@@ -126,21 +126,35 @@ func (c *Catalog) RaiseTrimPoint(ctx context.Context, log uint32, sequence uint6
 }
 
 // AllocateIDs reserves the positive IDs [first, first+count) for automatic primary keys. Each call
-// costs a swap, so callers reserve large blocks.
+// swaps the counter and its shadow, so callers reserve large blocks.
 func (c *Catalog) AllocateIDs(ctx context.Context, count int64) (first int64, err error) {
-	stored, err := c.load(ctx, autoIDLocation)
-	if err != nil && !IsUnreadable(err) {
+	stored, shadow, err := c.loadWithShadow(ctx, autoIDLocation)
+	if err != nil {
 		return 0, err
 	}
+	// With 2^18 IDs for each millisecond, a cluster allocates no ID again even if both copies are lost, nor the IDs of
+	// rows that were imported from an older cluster.
+	minValue := max(shadow.record.(*seguepb.CounterRecord).GetValue(), uint64(time.Now().UnixMilli())<<18)
 	stored, err = c.swap(ctx, autoIDLocation, stored, 0, func(next Record) error {
-		// With 2^18 IDs for each millisecond, a cluster allocates no ID again if the counter is lost or rolled
-		// back, nor the IDs of rows that were imported from an older cluster.
 		counter := next.(*seguepb.CounterRecord)
-		counter.Value = max(counter.GetValue(), uint64(time.Now().UnixMilli())<<18) + uint64(count)
+		counter.Value = max(counter.GetValue(), minValue) + uint64(count)
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	return int64(stored.record.(*seguepb.CounterRecord).GetValue()) - count + 1, nil
+	// The shadow has revisions of its own, because those of a counter that was lost start again.
+	last := stored.record.(*seguepb.CounterRecord).GetValue()
+	_, err = c.swap(ctx, autoIDLocation.locateShadow(), shadow, 0, func(next Record) error {
+		counter := next.(*seguepb.CounterRecord)
+		if counter.GetValue() >= last {
+			return ErrUnchanged
+		}
+		counter.Value = last
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return int64(last) - count + 1, nil
 }

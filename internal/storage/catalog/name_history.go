@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,9 +21,13 @@ const maxNameHistoryBytes = 1 << 20
 const (
 	// purgedRecordRetention is twice the time for which a log remembers a request, since the nodes' clocks differ.
 	purgedRecordRetention = 10 * time.Minute
-	// maxPurgedRecordBytes keeps one record from evicting most of the history.
-	maxPurgedRecordBytes = maxNameHistoryBytes / 8
+	// maxPurgedRecordBytes bounds the whole records, which are never evicted.
+	maxPurgedRecordBytes = maxNameHistoryBytes / 2
 )
+
+// ErrPurgeTooEarly reports that the name history cannot retain another record for the resends of recent writes.
+var ErrPurgeTooEarly = fmt.Errorf("a resent write may still need the collection's record, and those of other recent "+
+	"purges leave no room for it in %d bytes; purge it %s after its drop", maxPurgedRecordBytes, purgedRecordRetention)
 
 var nameHistoryLocation = location{key: NameHistoryKey, kind: format.KindNameHistory}
 
@@ -50,21 +56,23 @@ func (m *Mirror) StoreNameRelease(ctx context.Context, name string, collectionID
 		for index, release := range history.GetReleases() {
 			history.Releases[index] = newNameRelease(release.GetName(), release.GetCollection())
 		}
-		addNameRelease(history, newNameRelease(name, record))
-		return nil
+		return addNameRelease(history, newNameRelease(name, record))
 	})
 	return err
 }
 
 // newNameRelease returns the summary of record, or record itself while a resend may look for a write to it.
 func newNameRelease(name string, record *seguepb.CollectionRecord) *seguepb.NameRelease {
-	if time.Since(GetDropTime(record)) < purgedRecordRetention && proto.Size(record) <= maxPurgedRecordBytes {
+	if time.Since(GetDropTime(record)) < purgedRecordRetention {
 		return &seguepb.NameRelease{Name: name, Collection: record}
 	}
 	summary := &seguepb.CollectionRecord{Id: record.GetId(), Schema: &seguepb.Schema{}, Attributes: map[string][]byte{}}
 	for _, field := range record.GetSchema().GetFields() {
 		summary.Schema.Fields = append(summary.Schema.Fields,
-			&seguepb.Field{Name: field.GetName(), PrimaryKey: field.GetPrimaryKey()})
+			&seguepb.Field{
+				Name: field.GetName(), PrimaryKey: field.GetPrimaryKey(), Dynamic: field.GetDynamic(),
+				AddedUnixMs: field.GetAddedUnixMs(),
+			})
 	}
 	for attribute, value := range record.GetAttributes() {
 		if strings.HasPrefix(attribute, "catalog.") && strings.HasSuffix(attribute, "."+name) {
@@ -74,18 +82,34 @@ func newNameRelease(name string, record *seguepb.CollectionRecord) *seguepb.Name
 	return &seguepb.NameRelease{Name: name, Collection: summary}
 }
 
-func addNameRelease(history *seguepb.NameHistory, added *seguepb.NameRelease) {
-	releases, sizeBytes := []*seguepb.NameRelease{added}, proto.Size(added)
-	for _, release := range history.GetReleases() {
-		if release.GetName() == added.GetName() && release.GetCollection().GetId() == added.GetCollection().GetId() {
-			continue
+// isWholeRecord distinguishes a collection's record from its summary, which has no shards.
+func isWholeRecord(release *seguepb.NameRelease) bool {
+	return len(release.GetCollection().GetShards()) > 0
+}
+
+func addNameRelease(history *seguepb.NameHistory, added *seguepb.NameRelease) error {
+	others := slices.DeleteFunc(history.GetReleases(), func(release *seguepb.NameRelease) bool {
+		return release.GetName() == added.GetName() && release.GetCollection().GetId() == added.GetCollection().GetId()
+	})
+	releases, sizeBytes := slices.Insert(others, 0, added), 0
+	for _, release := range releases {
+		if isWholeRecord(release) {
+			sizeBytes += proto.Size(release)
 		}
-		if sizeBytes += proto.Size(release); sizeBytes > maxNameHistoryBytes {
-			break
-		}
-		releases = append(releases, release)
 	}
-	history.Releases = releases
+	if isWholeRecord(added) && sizeBytes > maxPurgedRecordBytes {
+		return ErrPurgeTooEarly
+	}
+	history.Releases = nil
+	for _, release := range releases {
+		if !isWholeRecord(release) {
+			sizeBytes += proto.Size(release)
+		}
+		if release == added || isWholeRecord(release) || sizeBytes <= maxNameHistoryBytes {
+			history.Releases = append(history.Releases, release)
+		}
+	}
+	return nil
 }
 
 // ListNameReleases returns the collections that have lost name by a rename, an alias change or a purge, latest first.
@@ -118,8 +142,7 @@ func (c *Catalog) ReadPurgedCollection(ctx context.Context, collectionID uint64)
 		return nil, err
 	}
 	for _, release := range stored.record.(*seguepb.NameHistory).GetReleases() {
-		// A summary has no shards.
-		if record := release.GetCollection(); record.GetId() == collectionID && len(record.GetShards()) > 0 {
+		if record := release.GetCollection(); record.GetId() == collectionID && isWholeRecord(release) {
 			return record, nil
 		}
 	}

@@ -16,7 +16,8 @@ func TestNameHistoryKeepsEachLatestReleaseOnceWithinItsLimit(t *testing.T) {
 	// Three such releases fit.
 	schema := &seguepb.Schema{Fields: []*seguepb.Field{{Name: strings.Repeat("a", maxNameHistoryBytes/4)}}}
 	for _, collectionID := range []uint64{1, 2, 3, 1, 4, 4} {
-		addNameRelease(history, newNameRelease("items", &seguepb.CollectionRecord{Id: collectionID, Schema: schema}))
+		record := &seguepb.CollectionRecord{Id: collectionID, Schema: schema}
+		require.NoError(t, addNameRelease(history, newNameRelease("items", record)))
 	}
 	var collectionIDs []uint64
 	for _, release := range history.GetReleases() {
@@ -55,4 +56,37 @@ func TestNameReleaseHasTheWholeRecordOnlySoonAfterItsDrop(t *testing.T) {
 	require.Len(t, newNameRelease("items", record).GetCollection().GetShards(), 1)
 	SetDropTime(record, time.Now().Add(-purgedRecordRetention))
 	require.Empty(t, newNameRelease("items", record).GetCollection().GetShards())
+}
+
+func TestRecordOfARecentPurgeIsNeverEvicted(t *testing.T) {
+	history := &seguepb.NameHistory{}
+	addRecord := func(collectionID uint64, dropTime time.Time) error {
+		record := &seguepb.CollectionRecord{
+			Id: collectionID, Shards: []*seguepb.Shard{{Log: 1}},
+			Schema: &seguepb.Schema{Fields: []*seguepb.Field{{Name: strings.Repeat("a", maxNameHistoryBytes/3)}}},
+		}
+		SetDropTime(record, dropTime)
+		return addNameRelease(history, newNameRelease("items", record))
+	}
+	require.NoError(t, addRecord(1, time.Now()))
+	for collectionID := range uint64(5) {
+		require.NoError(t, addRecord(2+collectionID, time.Now().Add(-purgedRecordRetention)))
+	}
+	require.Len(t, history.GetReleases(), 2)
+	require.True(t, isWholeRecord(history.GetReleases()[1]))
+	require.ErrorIs(t, addRecord(9, time.Now()), ErrPurgeTooEarly)
+}
+
+func TestNameThatReturnsListsTheFieldsAddedWithoutIt(t *testing.T) {
+	for _, hasDynamicField := range []bool{false, true} {
+		record := &seguepb.CollectionRecord{Id: 1, Schema: &seguepb.Schema{Fields: []*seguepb.Field{
+			{Name: "id", PrimaryKey: true}, {Name: "other", Dynamic: hasDynamicField},
+			{Name: "price", Nullable: true, AddedUnixMs: 1},
+		}}}
+		for _, predecessor := range []*seguepb.CollectionRecord{record, newNameRelease("live", record).GetCollection()} {
+			successor := &seguepb.CollectionRecord{Id: 1, Schema: record.GetSchema()}
+			_ = AddPredecessors(successor, "live", []*seguepb.CollectionRecord{predecessor})
+			require.Equal(t, !hasDynamicField, len(ListAddedFields(successor, "live")) == 1)
+		}
+	}
 }

@@ -56,8 +56,10 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		keyNames = append(keyNames, ListPreviousKeys(previous, name)...)
 		inheritedNames := ListAddedFields(previous, name)
 		for _, field := range record.GetSchema().GetFields() {
-			isAdded := schema.FindFieldByName(previous.GetSchema(), field.GetName()) == nil ||
-				slices.Contains(inheritedNames, field.GetName())
+			// RecordAddedField has listed a field only for the names that previous had at that time.
+			previousField := schema.FindFieldByName(previous.GetSchema(), field.GetName())
+			isAdded := previousField == nil || slices.Contains(inheritedNames, field.GetName()) ||
+				schema.IsAdded(previousField) && schema.FindDynamicField(previous.GetSchema()) == nil
 			if isAdded && !schema.IsHidden(field) &&
 				(field.GetNullable() || field.DefaultValue != nil || field.GetDynamic()) {
 				addedNames = append(addedNames, field.GetName())

@@ -148,6 +148,21 @@ func (m *Mirror) writeShadow(ctx context.Context, at location, mustRead bool) (e
 	return err
 }
 
+// loadWithShadow reads an optional record and its shadow. Each is empty if it is absent or corrupt.
+func (c *Catalog) loadWithShadow(ctx context.Context, at location) (stored, shadow storedRecord, err error) {
+	var group errgroup.Group
+	for target, source := range map[*storedRecord]location{&stored: at, &shadow: at.locateShadow()} {
+		group.Go(func() (err error) {
+			if *target, err = c.load(ctx, source); IsUnreadable(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return stored, shadow, err
+}
+
 // writeShadow stores record as the shadow of at, unless that is as recent, and returns the shadow. lastSeen is
 // empty, or an earlier result that saves a read.
 func (c *Catalog) writeShadow(

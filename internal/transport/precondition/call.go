@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// callKey holds Call.ID, Call.RequestHash and Call.IsFirstAttempt.
+	// callKey holds Call.ID, Call.RequestHash, Call.IsFirstAttempt and Call.IsMarkedResend. Releases up to 0.6.0 omit
+	// and ignore the last.
 	callKey = "segue-call"
 	// equalCallsKey holds call IDs: Call.AnsweredIDs in a request, and those of the earlier equal calls in a trailer.
 	equalCallsKey = "segue-equal-calls"
@@ -23,15 +24,20 @@ type Call struct {
 	RequestHash uint64
 	// IsFirstAttempt is set if the client is known to mark its resends, and has not marked this call.
 	IsFirstAttempt bool
+	// IsMarkedResend is set if the client states that it has made an earlier attempt.
+	IsMarkedResend bool
 	// AnsweredIDs has the equal calls that this one cannot repeat, because its connection has answered them.
 	AnsweredIDs []uint64
 }
 
 // AppendCall returns a context whose outgoing calls belong to call.
 func AppendCall(ctx context.Context, call Call) context.Context {
-	values := []uint64{call.ID, call.RequestHash, 0}
+	values := []uint64{call.ID, call.RequestHash, 0, 0}
 	if call.IsFirstAttempt {
 		values[2] = 1
+	}
+	if call.IsMarkedResend {
+		values[3] = 1
 	}
 	pairs := slices.Concat(formatPairs(callKey, values), formatPairs(equalCallsKey, call.AnsweredIDs))
 	return metadata.AppendToOutgoingContext(ctx, pairs...)
@@ -45,7 +51,8 @@ func GetCall(ctx context.Context) Call {
 	}
 	return Call{
 		ID: values[0], RequestHash: values[1], IsFirstAttempt: values[2] == 1,
-		AnsweredIDs: parseNumbers(metadata.ValueFromIncomingContext(ctx, equalCallsKey)),
+		IsMarkedResend: len(values) > 3 && values[3] == 1,
+		AnsweredIDs:    parseNumbers(metadata.ValueFromIncomingContext(ctx, equalCallsKey)),
 	}
 }
 

@@ -1,0 +1,38 @@
+# One cluster time, with gaps
+
+In 0.6.0 each proxy stamped and filtered rows by its wall clock. Removal followed a stored clock per collection, to which each successful swap added at most 1.1 times the elapsed time.
+That lost time at each failed, late or skipped swap, so expired rows returned ([BUG-2206](../bugs/bug-2206-expired-rows-return-after-undrop.md) to 2209). It also trusted wall clocks when a TTL was set again
+([BUG-2801](../bugs/bug-2801-wrong-clocks-remove-live-rows.md)), and in every read ([BUG-2813](../bugs/bug-2813-wrong-proxy-clock-changes-reads.md)).
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Keep each collection's clock in the leader's memory | It fixes the lost time, and no wrong clock. It remains as the limit beside earlier proxies. |
+| Lift the cap if the proxy's and the leader's clocks agree | They can share a wrong time source. The call that turns a TTL off to save the rows would then remove them. |
+| A logical clock that only the leader's monotonic time advances | After an outage of a day, sessions of an hour would be readable again. Its stamps also lag for good, so a proxy of 0.6.0 would hide new rows at once. |
+| The same, but stepping ahead only at a start of all nodes | A host that starts with a wrong clock and is corrected a minute later would hide rows for good. |
+| The store's `Date` header | It has whole seconds, differs between a store's hosts, and makes one more machine able to hide every row. |
+| The median of the wall clocks, and a list of its unmeasured steps | Chosen. With correct clocks it equals the wall clock, so a mixed cluster and a rollback behave as before. |
+
+## Design
+
+Reads and stamps need the best estimate, and a wrong one is undone with the clocks. Removals and purges need a lower bound of a row's age: they walk back from the present and skip each gap.
+So the expiry clock is a function of the cluster time and the TTL, and no swap has anything to count. A gap stops mattering one TTL after its end, so the catch-up of 10%, which removed rows early, is gone.
+
+Nodes call the leader, because only the caller can bound the delay of a reading. A time in reports or directives would be wrong by the length of any pause.
+A reading is relative to the leader's monotonic clock, so a silent node's stays valid. A new leader keeps the time that it followed as a standby for 6 s, until the readings have arrived.
+
+A proxy of 0.6.0 stamps by its own clock, at least with the stored expiry clock. When that clock steps over a gap, such a proxy's recent rows could fall below the cutoff.
+The earlier rate limit therefore applies while any proxy sends no readings.
+
+## What remains
+
+- If most clocks are wrong, reads are wrong while they are. Nothing else in the cluster knows the time.
+- An outage of every coordinator equals a jump of every clock during their restart. Up to two intervals of outages are trusted, as 0.6.0 did, so such a jump can remove rows that much early.
+  Beyond that, rows that expired in the outage return if the TTL is raised within one TTL.
+- A drift of 0.1% and one step of 1 s count as elapsed time.
+- If etcd is lost together with every coordinator, the gap starts at the latest stored expiry clock. Without a TTL in force there is none.
+- A proxy that starts just as the leader fails uses its wall clock until the next leader answers.
