@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -105,6 +106,8 @@ func newUnsupportedMethodStatus(method string) error {
 func encodeError(method string, err error) (any, error) {
 	if status.Code(err) == codes.Unimplemented {
 		return nil, newUnsupportedMethodStatus(method)
+	} else if errors.Is(err, unary.ErrPanicked) {
+		return nil, unary.ErrPanicked
 	}
 	errorCodes, reason := GetErrorCodes(err), strings.ToValidUTF8(err.Error(), "?")
 	if errorCodes.GRPCCode != codes.OK {

@@ -49,37 +49,53 @@ type inlineServer struct {
 }
 
 func (s *inlineServer) startSearch(call *unary.Call, encoded []byte) (isStarted bool) {
+	search, err := s.prepareSearch(call, encoded)
+	if err != nil {
+		call.QueueResponse(nil, err)
+		return true
+	}
+	return search != nil && s.backend.StartSearch(search.template.plan.collection, &search.request, search)
+}
+
+// prepareSearch returns nil for a search that is left to Server.Search. It fails only after a panic.
+func (s *inlineServer) prepareSearch(call *unary.Call, encoded []byte) (_ *inlineSearch, err error) {
+	defer unary.RecoverPanic(&err)
 	var storage [maxTemplateBytes]byte
 	prefix := appendDatabaseField(storage[:0], call.ListHeaderValues(DatabaseHeader))
 	encodedTemplate, arguments, isValid := splitSearchRequest(encoded, prefix)
 	if !isValid {
-		return false
+		return nil, nil
 	}
 	template := s.templates.findTemplate(s.backend, encodedTemplate)
 	if template == nil {
-		return false
+		return nil, nil
 	}
 	search := &inlineSearch{Call: call, template: template}
 	if template.fillSearch(getCallReservation(call), &search.request, arguments) != nil {
-		return false
+		return nil, nil
 	}
 	collection := template.plan.collection
 	if s.guard != nil &&
 		!s.guard.IsPermitted(call.GetAuthorization(), privilegesByMethod["Search"], access.GetScope(collection)) {
-		return false
+		return nil, nil
 	}
 	if mayLackOwnWrite(s.backend, collection, template.request, arguments.guaranteeTimestamp) {
-		return false
+		return nil, nil
 	}
 	if slices.ContainsFunc(call.ListHeaderValues(userAgentHeader), isNodeSDK) {
-		return false
+		return nil, nil
 	}
-	return s.backend.StartSearch(collection, &search.request, search)
+	return search, nil
+}
+
+func (s *inlineSearch) setResult(result SearchResult) (err error) {
+	defer unary.RecoverPanic(&err)
+	return s.response.setResult(&s.template.plan, result)
 }
 
 func (s *inlineSearch) FinishSearch(result SearchResult, err error) {
 	if err == nil {
-		err = s.response.setResult(&s.template.plan, result)
+		err = s.setResult(result)
 	}
 	if err == nil {
 		byteCount := 0

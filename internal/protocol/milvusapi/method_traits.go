@@ -16,7 +16,7 @@ func listMethodTraits() map[string]unary.MethodTraits {
 		var traits unary.MethodTraits
 		switch name := method.MethodName; name {
 		case "Search", "HybridSearch", "Query":
-			traits.IsShort = true
+			traits.IsShort, traits.IsReadOnly = true, true
 		case "Insert", "Upsert":
 			traits.IsShort, traits.UsesDelivery = true, true
 		case "Delete":
@@ -26,6 +26,7 @@ func listMethodTraits() map[string]unary.MethodTraits {
 			isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 			traits.IsShort = slices.ContainsFunc([]string{"Check", "Describe", "Get", "Has", "List", "Show"}, isPrefix)
 			traits.MayBeLocal, traits.UsesDelivery = true, !traits.IsShort
+			traits.IsReadOnly = traits.IsShort || isPrefix("Select")
 		}
 		traitsByMethod[MethodPrefix+method.MethodName] = traits
 	}

@@ -161,14 +161,21 @@ func (c *Call) runInlineHandler() {
 func (c *Call) StartHandler() {
 	go func() {
 		syncutil.GrowStack()
-		interceptor := c.session.server.config.Interceptor
-		c.QueueResponse(c.method.handler(c.method.service, c.GetContext(), c.decodeRequest, interceptor))
+		c.QueueResponse(c.runHandler())
 		c.Flush()
 	}()
 }
 
+func (c *Call) runHandler() (response any, err error) {
+	if c.method.traits.IsReadOnly {
+		defer RecoverPanic(&err)
+	}
+	return c.method.handler(c.method.service, c.GetContext(), c.decodeRequest, c.session.server.config.Interceptor)
+}
+
 // decodeRequest is called by the handler, without the mutex.
-func (c *Call) decodeRequest(target any) error {
+func (c *Call) decodeRequest(target any) (err error) {
+	defer RecoverPanic(&err)
 	if len(c.chunks) == 0 {
 		return c.reservation.DecodeMessage(c.smallMessage, target.(proto.Message))
 	}
@@ -207,6 +214,7 @@ func (c *Call) Flush() { c.session.runLocked(func() {}) }
 
 // encodeMessage overwrites buffer with message and its prefix.
 func encodeMessage(buffer []byte, message any, maxBytes int) (encoded []byte, err error) {
+	defer RecoverPanic(&err)
 	encoded = append(buffer[:0], make([]byte, prefixBytes)...)
 	if appender, isAppender := message.(encoding.BinaryAppender); isAppender {
 		encoded, err = appender.AppendBinary(encoded)

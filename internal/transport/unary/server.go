@@ -77,6 +77,8 @@ type Config struct {
 type MethodTraits struct {
 	// IsShort lets a call start in a shutdown, while an earlier call delays the GOAWAY. See also DeferLongCall.
 	IsShort bool
+	// IsReadOnly ends only the call after a panic of its handler. See RecoverPanic.
+	IsReadOnly bool
 	// MayBeLocal is set if a success does not show that the server reaches its cluster.
 	MayBeLocal bool
 	// IsLongWrite makes a renewal wait for a call, although other calls fail.
