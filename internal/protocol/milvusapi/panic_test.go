@@ -59,7 +59,10 @@ func TestPanicInAReadEndsOnlyItsCall(t *testing.T) {
 
 	backend.panicsInLookup.Store(true)
 	requireInternal(client.Search(t.Context(), makeSearch(t, []float32{1, 2}, "metric_type", "L2")))
-	requireInternal(client.HybridSearch(t.Context(), &milvuspb.HybridSearchRequest{CollectionName: testCollectionName}))
+	requireInternal(client.HybridSearch(t.Context(), &milvuspb.HybridSearchRequest{
+		CollectionName: testCollectionName, RankParams: makePairs("limit", "2"),
+		Requests: []*milvuspb.SearchRequest{makeSearch(t, []float32{1, 2}, "metric_type", "L2")},
+	}))
 	requireInternal(client.Query(t.Context(), &milvuspb.QueryRequest{CollectionName: testCollectionName}))
 	description := &milvuspb.DescribeCollectionRequest{CollectionName: testCollectionName}
 	requireInternal(client.DescribeCollection(t.Context(), description))
