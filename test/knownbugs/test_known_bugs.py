@@ -68,6 +68,7 @@ INTERMITTENT_CASES = [
     ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
     ("BUG-2323", "unserved_shard_multiplies_calls"),
     ("BUG-2331", "slow_leader_host_ejects_healthy_nodes"),
+    ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
     ("BUG-2606", "many_shards_repeat_searches"),
 ]
