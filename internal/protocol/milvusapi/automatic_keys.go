@@ -94,7 +94,7 @@ func (s *Server) insertWithAutomaticKeys(ctx context.Context, request *WriteRequ
 		shards := collection.GetCollection().GetShards()
 		generator.hashRanges = listLogRanges(shards, schema.HashKey(request.ResendID[:]))
 	}
-	request.addReloadObserver(func(current *Collection) { collection = current })
+	request.addReloadObserver(func(current *Collection, _ column.Batch) { collection = current })
 	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
 		return s.checkKeysUnused(ctx, collection, keys)
 	}

@@ -25,17 +25,12 @@ func (s *Server) writeUnlessRowsDiffer(ctx context.Context, request *WriteReques
 	}
 	request.ResendID = deriveResendID(findIdempotencyKey(ctx, collection), collection, request.getSentMutation())
 	lastRows := indexLastRows(mutation.Rows.Keys())
-	latest := collection
-	request.addReloadObserver(func(current *Collection) { latest = current })
+	latest, latestRows := collection, mutation.Rows
+	request.addReloadObserver(func(current *Collection, rows column.Batch) { latest, latestRows = current, rows })
 	request.CheckKeys = func(ctx context.Context, keys *column.Column) error {
-		// The write would also replace the value of a field that has been added since its start.
-		wholeRows, err := schema.AppendPadding(getSchema(latest), slices.Clone(mutation.Rows), mutation.Rows.Len())
-		if err != nil {
-			return err
-		}
 		for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {
 			page := keys.Select(rows)
-			if _, err := s.countEqualRows(ctx, latest, &page, wholeRows, lastRows); err != nil {
+			if _, err := s.countEqualRows(ctx, latest, &page, latestRows, lastRows); err != nil {
 				return err
 			}
 		}

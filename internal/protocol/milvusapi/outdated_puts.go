@@ -54,6 +54,11 @@ func (s *Server) checkSchemaTimestamp(
 		request.GetCollectionName())
 }
 
+// hasEveryValue is false if the SDK may have discarded the values of the fields that its schema lacks.
+func (p *outdatedPut) hasEveryValue(ctx context.Context) bool {
+	return schema.FindDynamicField(getSchema(p.collection)) != nil || isNodeSDK(getHeader(ctx, userAgentHeader))
+}
+
 // recordMismatch reports whether the connection has had ErrSchemaMismatch for the same rows and an earlier schema.
 func (p *outdatedPut) recordMismatch(ctx context.Context) (isRebuilt bool) {
 	if !canConfirmDelivery(ctx) {

@@ -64,11 +64,7 @@ func (s *Server) setPatch(ctx context.Context, request *WriteRequest) error {
 		p.rowsByKey[key] = append(p.rowsByKey[key], row)
 	}
 	request.MergeRows, request.Patch = p.mergeRows, p
-	request.addReloadObserver(func(current *Collection) {
-		// The collection can have gained its hidden fields. ReloadCollection has found the partition.
-		rows, _ := setPartition(current, request.PartitionName, slices.Clone(p.rows), p.rows.Len())
-		p.collection, p.rows = current, setWriteTime(current, rows, rows.Len())
-	})
+	request.addReloadObserver(func(current *Collection, rows column.Batch) { p.collection, p.rows = current, rows })
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (s *Server) reviewRefusal(
 	result, err := s.findFirstAttempt(ctx, backend, refusal)
 	isAbsent, outdated := errors.Is(err, ErrWriteNotFound), s.call.outdatedPut
 	switch {
-	case outdated != nil && isAbsent && outdated.recordMismatch(ctx):
+	case outdated != nil && isAbsent && outdated.hasEveryValue(ctx) && outdated.recordMismatch(ctx):
 		s.call.adaptsRows = true
 		return s.call.run(s)
 	case outdated != nil && errors.Is(err, errPartlyWritten) && !outdated.hasMaskedKey:

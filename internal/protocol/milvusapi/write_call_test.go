@@ -161,6 +161,25 @@ func TestPutThatASecondFieldHasOutdatedIsAdaptedInsteadOfRefusedAgain(t *testing
 	assert.JSONEq(t, `{"color":"red"}`, string(rows.Find(schema.FindDynamicField(current).GetId()).Bytes(0)))
 }
 
+// Without a dynamic field, the Java SDK discards the value of a field that its cached schema lacks.
+func TestOutdatedPutOfJavaWithoutADynamicFieldIsAlwaysRefused(t *testing.T) {
+	_, rows := newRowServer(t, false)
+	backend := &lookupResultBackend{&changingBackend{memoryBackend: rows.memoryBackend}, ErrWriteNotFound}
+	client := dialSDK(t, NewServer(backend), "grpc-java")
+	for _, addedName := range []string{"tier", "rank"} {
+		request := makeUpsert("", false)
+		request.FieldsData = request.FieldsData[:2]
+		backend.rowsMutex.Lock()
+		request.SchemaTimestamp = getSchemaTimestamp(backend.collection)
+		backend.changes = []*seguepb.SchemaChange{makeFieldAddition(addedName)}
+		require.NoError(t, backend.applyChanges())
+		backend.rowsMutex.Unlock()
+		result, err := client.Upsert(client.ctx, request)
+		require.NoError(t, err)
+		require.EqualValues(t, 109, result.GetStatus().GetCode(), addedName)
+	}
+}
+
 func (b *lookupResultBackend) FindCachedCollection(ctx context.Context, name string) (*Collection, error) {
 	b.rowsMutex.Lock()
 	defer b.rowsMutex.Unlock()

@@ -5,39 +5,54 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/segue-db/segue/internal/model/column"
 )
 
 // A write that meets a change of its collection's settings continues only if the change has not altered its meaning.
 
-// makeReloader returns the WriteRequest.ReloadCollection of a request that was built for collection.
-func (s *Server) makeReloader(
-	collection *Collection, hasSameMeaning func(ctx context.Context, current *Collection) bool,
-) func(context.Context) *Collection {
-	return func(ctx context.Context) *Collection {
-		current, err := s.backend.FindCollection(ctx, GetRequestedName(collection))
-		if err != nil || getCollectionID(current) != getCollectionID(collection) || !hasSameMeaning(ctx, current) {
-			return nil
-		}
-		return current
+// reloadFunc is the type of WriteRequest.ReloadCollection.
+type reloadFunc = func(context.Context) (*Collection, column.Batch)
+
+// findCurrentSettings returns nil if the name of collection now has another one, or after a failure.
+func (s *Server) findCurrentSettings(ctx context.Context, collection *Collection) *Collection {
+	current, err := s.backend.FindCollection(ctx, GetRequestedName(collection))
+	if err != nil || getCollectionID(current) != getCollectionID(collection) {
+		return nil
 	}
+	return current
 }
 
-// makePutReloader requires the same partition, and no added field for which the client would send other columns.
-func (s *Server) makePutReloader(collection *Collection, request putRequest) func(context.Context) *Collection {
-	return s.makeReloader(collection, func(ctx context.Context, current *Collection) bool {
+// makePutReloader requires the same partition. It decodes request as the client would build it for the current schema,
+// with the keys of originalRows, which may be automatic.
+func (s *Server) makePutReloader(collection *Collection, request putRequest, originalRows column.Batch) reloadFunc {
+	return func(ctx context.Context) (*Collection, column.Batch) {
+		current := s.findCurrentSettings(ctx, collection)
+		if current == nil || s.checkOmittedFields(ctx, current, request) != nil {
+			return nil, nil
+		}
 		originalID, _ := findPartitionID(collection, request.GetPartitionName())
-		currentID, err := findPartitionID(current, request.GetPartitionName())
-		return err == nil && currentID == originalID &&
-			findAddedFieldAsKey(getSchema(current), request.GetFieldsData()) == nil &&
-			s.checkOmittedFields(ctx, current, request) == nil
-	})
+		currentID, _ := findPartitionID(current, request.GetPartitionName())
+		// A dynamic key that cannot be moved to its field makes the rows invalid.
+		adapted, _ := moveMaskedValues(getSchema(current), request)
+		rows, err := decodePut(ctx, current, adapted)
+		if err != nil || currentID != originalID {
+			return nil, nil
+		}
+		*rows.Keys() = *originalRows.Keys()
+		return current, rows
+	}
 }
 
 // makeDeleteReloader requires that request still compiles to the filter of selection.
 func (s *Server) makeDeleteReloader(
 	collection *Collection, request *milvuspb.DeleteRequest, selection deleteSelection,
-) func(context.Context) *Collection {
-	return s.makeReloader(collection, func(ctx context.Context, current *Collection) bool {
+) reloadFunc {
+	return func(ctx context.Context) (*Collection, column.Batch) {
+		current := s.findCurrentSettings(ctx, collection)
+		if current == nil {
+			return nil, nil
+		}
 		expression, err := parseFilter(
 			findReservation(ctx),
 			current,
@@ -45,21 +60,24 @@ func (s *Server) makeDeleteReloader(
 			request.GetExprTemplateValues(),
 		)
 		if err != nil {
-			return false
+			return nil, nil
 		}
 		recompiled, err := newDeleteSelection(ctx, current, request, expression)
-		return err == nil && proto.Equal(recompiled.filter, selection.filter)
-	})
+		if err != nil || !proto.Equal(recompiled.filter, selection.filter) {
+			return nil, nil
+		}
+		return current, nil
+	}
 }
 
-// addReloadObserver makes ReloadCollection pass each collection that it returns to observe.
-func (r *WriteRequest) addReloadObserver(observe func(current *Collection)) {
+// addReloadObserver makes ReloadCollection pass each result other than nil to observe.
+func (r *WriteRequest) addReloadObserver(observe func(current *Collection, rows column.Batch)) {
 	reloadCollection := r.ReloadCollection
-	r.ReloadCollection = func(ctx context.Context) *Collection {
-		current := reloadCollection(ctx)
+	r.ReloadCollection = func(ctx context.Context) (*Collection, column.Batch) {
+		current, rows := reloadCollection(ctx)
 		if current != nil {
-			observe(current)
+			observe(current, rows)
 		}
-		return current
+		return current, rows
 	}
 }

@@ -1,6 +1,7 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -35,8 +36,8 @@ func makePartitionDrop(name string) *seguepb.SchemaChange {
 type changingBackend struct {
 	*memoryBackend
 	changes []*seguepb.SchemaChange
-	// mergedRows is the result of MergeRows after the reload.
-	mergedRows column.Batch
+	// reloadedRows is the result of the reload, and mergedRows that of MergeRows after it.
+	reloadedRows, mergedRows column.Batch
 }
 
 func newChangingBackend(t *testing.T, earlierChanges, changes []*seguepb.SchemaChange) *changingBackend {
@@ -62,12 +63,12 @@ func (b *changingBackend) Write(ctx context.Context, request *WriteRequest) (res
 	if request.ReadRows != nil {
 		_, err = request.ReadRows(ctx)
 	}
-	if err == nil {
-		err = b.applyChanges()
+	if err = cmp.Or(err, b.applyChanges()); err != nil {
+		return result, err
 	}
-	switch {
-	case err != nil:
-	case request.ReloadCollection == nil || request.ReloadCollection(ctx) == nil:
+	var current *Collection
+	switch current, b.reloadedRows = request.ReloadCollection(ctx); {
+	case current == nil:
 		err = ErrOutcomeUnknown
 	case request.ReadRows != nil:
 		_, err = request.ReadRows(ctx)
@@ -106,16 +107,18 @@ func TestWriteContinuesAfterASchemaChangeOnlyWithTheSameMeaning(t *testing.T) {
 		expectedUnknownCalls    []string
 	}{
 		"other field": {changes: changeList{makeFieldAddition("tier")}},
+		// Only one row has that key.
 		"masking field": {
 			changes:              changeList{makeFieldAddition("weight")},
-			expectedUnknownCalls: []string{"upsert", "partial upsert", "import", "delete by filter"},
+			expectedUnknownCalls: []string{"partial upsert", "delete by filter"},
 		},
-		"first TTL":                  {changes: changeList{ttl}},
-		"first partition":            {changes: summer},
-		"first partition, _default":  {defaultPartition, nil, summer, calls[3:]},
-		"other partition dropped":    {"summer", summer, changeList{makePartitionDrop("winter")}, nil},
-		"own partition dropped":      {"summer", summer, changeList{makePartitionDrop("summer")}, calls},
-		"own partition created anew": {"summer", summer, changeList{makePartitionDrop("summer"), summer[0]}, calls},
+		"masking field of another type": {changes: changeList{makeFieldAddition("color")}, expectedUnknownCalls: calls[:3]},
+		"first TTL":                     {changes: changeList{ttl}},
+		"first partition":               {changes: summer},
+		"first partition, _default":     {defaultPartition, nil, summer, calls[3:]},
+		"other partition dropped":       {"summer", summer, changeList{makePartitionDrop("winter")}, nil},
+		"own partition dropped":         {"summer", summer, changeList{makePartitionDrop("summer")}, calls},
+		"own partition created anew":    {"summer", summer, changeList{makePartitionDrop("summer"), summer[0]}, calls},
 	} {
 		for _, call := range calls {
 			server, ctx := NewServer(newChangingBackend(t, test.earlierChanges, test.changes)), t.Context()
@@ -151,8 +154,25 @@ func TestInsertWithAutomaticKeysChecksThemUnderTheReloadedSchema(t *testing.T) {
 	backend.changes = append(backend.changes, makeFieldAddition("tier"))
 	fields := []*schemapb.FieldData{makeVectors(2, 1, 1)}
 	request := &milvuspb.InsertRequest{CollectionName: testCollectionName, NumRows: 1, FieldsData: fields}
-	_, err := NewServer(backend).Insert(t.Context(), request)
+	result, err := NewServer(backend).Insert(t.Context(), request)
 	require.NoError(t, err)
+	assert.Equal(t, result.GetIDs().GetIntId().GetData(), column.Cast[int64](backend.reloadedRows.Keys().Data))
+}
+
+func TestDynamicKeyThatBecomesAFieldDuringAWriteIsStoredInThatField(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		backend := newChangingBackend(t, nil, []*seguepb.SchemaChange{makeFieldAddition("tier")})
+		request := makeUpsert("", isPartial)
+		request.FieldsData[len(request.FieldsData)-1] = makeJSON("$meta", `{"tier":1}`, `{"tier":2}`)
+		_, err := NewServer(backend).Upsert(t.Context(), request)
+		require.NoError(t, err)
+		rows := backend.reloadedRows
+		if isPartial {
+			rows = backend.mergedRows
+		}
+		tiers := rows.Find(schema.FindFieldByName(getSchema(backend.collection), "tier").GetId())
+		assert.Equal(t, []int64{1, 2}, column.Cast[int64](tiers.Data))
+	}
 }
 
 func TestPartialUpsertSetsTheHiddenFieldsThatAreAddedDuringIt(t *testing.T) {
@@ -167,7 +187,7 @@ func TestPartialUpsertSetsTheHiddenFieldsThatAreAddedDuringIt(t *testing.T) {
 	}
 }
 
-func TestDeleteByFilterScansOnceAlthoughAnotherPartitionIsDropped(t *testing.T) {
+func TestDeleteByFilterReadsOnlyTheKeysOfItsPageAfterAReload(t *testing.T) {
 	backend := newChangingBackend(t,
 		[]*seguepb.SchemaChange{makePartitionCreation("summer")}, []*seguepb.SchemaChange{makePartitionDrop("summer")})
 	backend.mutations = []record.Mutation{{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8)}}}}

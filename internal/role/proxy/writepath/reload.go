@@ -30,18 +30,24 @@ func (o *writeOperation) adoptCurrentSettings(ctx context.Context) bool {
 	if o.request.ReloadCollection == nil || !o.mayBeWritten() && !o.template.DependsOnRead {
 		return false
 	}
-	collection := o.request.ReloadCollection(ctx)
+	collection, rows := o.request.ReloadCollection(ctx)
 	if collection == nil {
 		return false
 	}
-	// The rows of any other request keep the columns of their schema, which readers pad.
-	if o.request.MergeRows != nil || o.request.ReadRows != nil {
-		reloaded := *o.request
-		reloaded.Collection = collection
-		o.request = &reloaded
+	reloaded := *o.request
+	reloaded.Collection = collection
+	if rows != nil {
+		reloaded.Rows = rows
 	}
-	for _, part := range o.parts {
-		part.request.SchemaEpoch = collection.GetCollection().GetSchema().GetEpoch()
+	o.request = &reloaded
+	// The other requests encode their rows after each read.
+	if reloaded.MergeRows == nil && reloaded.ReadRows == nil {
+		if _, err := o.encodeParts(ctx, reloaded.Mutation); err != nil {
+			return false
+		}
+	}
+	for _, part := range o.listUnloggedParts() {
+		part.prepareRequest().SchemaEpoch = collection.GetCollection().GetSchema().GetEpoch()
 	}
 	return true
 }

@@ -30,14 +30,41 @@ func (l *epochLogs) AppendIf(ctx context.Context, request *wal.Request) (uint64,
 }
 
 // makeEpochReloader returns a ReloadCollection for a change to epoch 1.
-func makeEpochReloader(hasSameMeaning bool) func(context.Context) *milvusapi.Collection {
-	return func(context.Context) *milvusapi.Collection {
+func makeEpochReloader(hasSameMeaning bool) func(context.Context) (*milvusapi.Collection, column.Batch) {
+	return func(context.Context) (*milvusapi.Collection, column.Batch) {
 		if !hasSameMeaning {
-			return nil
+			return nil, nil
 		}
 		changed := writetest.MakeCollection(2)
 		changed.Collection.Schema.Epoch = 1
-		return changed
+		return changed, nil
+	}
+}
+
+func TestRefusedPartIsEncodedFromTheReloadedRows(t *testing.T) {
+	for _, checksKeys := range []bool{false, true} {
+		logs, keys := &epochLogs{epochs: [2]uint64{0, 1}}, column.Cast[int64](makeMutation().Rows.Keys().Data)
+		request := &milvusapi.WriteRequest{
+			Collection: writetest.MakeCollection(2),
+			Mutation:   record.Mutation{Operation: record.Upsert, Rows: writetest.MakeRows(1, keys...)},
+			ReloadCollection: func(ctx context.Context) (*milvusapi.Collection, column.Batch) {
+				changed, _ := makeEpochReloader(true)(ctx)
+				return changed, writetest.MakeRows(2, keys...)
+			},
+		}
+		if checksKeys {
+			request.CheckKeys = func(context.Context, *column.Column) error { return nil }
+		}
+		w := newTestWriter(logs, 2)
+		result, err := w.Write(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, 60, result.RowCount)
+		for log, records := range logs.records {
+			require.Len(t, records, 1)
+			mutation, err := record.Decode(w.config.Codecs, writetest.MakeSchema(), records[0].Data)
+			require.NoError(t, err)
+			require.EqualValues(t, log+1, column.Cast[float32](mutation.Rows[1].Data)[0])
+		}
 	}
 }
 
@@ -118,7 +145,7 @@ func TestPartlyLoggedPartialUpsertReadsItsOtherRowsWithTheNewSchema(t *testing.T
 	readCount := 0
 	_, err := newTestWriter(logs, 2).Write(t.Context(), &milvusapi.WriteRequest{
 		Collection: collection, Mutation: makeMutation(),
-		ReloadCollection: func(context.Context) *milvusapi.Collection { return changed },
+		ReloadCollection: func(context.Context) (*milvusapi.Collection, column.Batch) { return changed, nil },
 		MergeRows: func(_ context.Context, keys *column.Column) (column.Batch, error) {
 			if readCount++; readCount == 2 {
 				logs.epochs = [2]uint64{1, 1}
