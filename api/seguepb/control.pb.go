@@ -3183,7 +3183,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0eDatabaseChange\x12\x19\n" +
 	"\x15DATABASE_CHANGE_ALTER\x10\x00\x12\x1a\n" +
 	"\x16DATABASE_CHANGE_CREATE\x10\x01\x12\x18\n" +
-	"\x14DATABASE_CHANGE_DROP\x10\x022\xaf\x06\n" +
+	"\x14DATABASE_CHANGE_DROP\x10\x022\xf9\x06\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
@@ -3195,7 +3195,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fConfirmDelivery\x12\x15.segue.DeliveryNotice\x1a\x1b.segue.DeliveryConfirmation\x12C\n" +
 	"\x0fFlushCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12E\n" +
 	"\x11CompactCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12F\n" +
-	"\x12GetCollectionState\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12:\n" +
+	"\x12GetCollectionState\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12H\n" +
+	"\x13GetCollectionRecord\x12\x18.segue.CollectionRequest\x1a\x17.segue.CollectionRecord\x12:\n" +
 	"\rExchangeClock\x12\x13.segue.ClockRequest\x1a\x14.segue.ClockResponseB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
@@ -3344,21 +3345,23 @@ var file_seguepb_control_proto_depIdxs = []int32{
 	28, // 61: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
 	28, // 62: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
 	28, // 63: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	2,  // 64: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	11, // 65: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	19, // 66: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	25, // 67: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	25, // 68: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	25, // 69: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	25, // 70: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	25, // 71: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	27, // 72: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	29, // 73: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	29, // 74: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	29, // 75: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	3,  // 76: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	65, // [65:77] is the sub-list for method output_type
-	53, // [53:65] is the sub-list for method input_type
+	28, // 64: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	2,  // 65: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	11, // 66: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	19, // 67: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	25, // 68: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	25, // 69: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	25, // 70: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	25, // 71: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	25, // 72: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	27, // 73: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	29, // 74: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	29, // 75: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	29, // 76: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	56, // 77: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	3,  // 78: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	66, // [66:79] is the sub-list for method output_type
+	53, // [53:66] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
 	53, // [53:53] is the sub-list for extension extendee
 	0,  // [0:53] is the sub-list for field type_name

@@ -19,18 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Coordinator_Sync_FullMethodName               = "/segue.Coordinator/Sync"
-	Coordinator_AcquireBudget_FullMethodName      = "/segue.Coordinator/AcquireBudget"
-	Coordinator_CreateCollection_FullMethodName   = "/segue.Coordinator/CreateCollection"
-	Coordinator_AlterCollection_FullMethodName    = "/segue.Coordinator/AlterCollection"
-	Coordinator_DropCollection_FullMethodName     = "/segue.Coordinator/DropCollection"
-	Coordinator_SetAlias_FullMethodName           = "/segue.Coordinator/SetAlias"
-	Coordinator_ChangeDatabase_FullMethodName     = "/segue.Coordinator/ChangeDatabase"
-	Coordinator_ConfirmDelivery_FullMethodName    = "/segue.Coordinator/ConfirmDelivery"
-	Coordinator_FlushCollection_FullMethodName    = "/segue.Coordinator/FlushCollection"
-	Coordinator_CompactCollection_FullMethodName  = "/segue.Coordinator/CompactCollection"
-	Coordinator_GetCollectionState_FullMethodName = "/segue.Coordinator/GetCollectionState"
-	Coordinator_ExchangeClock_FullMethodName      = "/segue.Coordinator/ExchangeClock"
+	Coordinator_Sync_FullMethodName                = "/segue.Coordinator/Sync"
+	Coordinator_AcquireBudget_FullMethodName       = "/segue.Coordinator/AcquireBudget"
+	Coordinator_CreateCollection_FullMethodName    = "/segue.Coordinator/CreateCollection"
+	Coordinator_AlterCollection_FullMethodName     = "/segue.Coordinator/AlterCollection"
+	Coordinator_DropCollection_FullMethodName      = "/segue.Coordinator/DropCollection"
+	Coordinator_SetAlias_FullMethodName            = "/segue.Coordinator/SetAlias"
+	Coordinator_ChangeDatabase_FullMethodName      = "/segue.Coordinator/ChangeDatabase"
+	Coordinator_ConfirmDelivery_FullMethodName     = "/segue.Coordinator/ConfirmDelivery"
+	Coordinator_FlushCollection_FullMethodName     = "/segue.Coordinator/FlushCollection"
+	Coordinator_CompactCollection_FullMethodName   = "/segue.Coordinator/CompactCollection"
+	Coordinator_GetCollectionState_FullMethodName  = "/segue.Coordinator/GetCollectionState"
+	Coordinator_GetCollectionRecord_FullMethodName = "/segue.Coordinator/GetCollectionRecord"
+	Coordinator_ExchangeClock_FullMethodName       = "/segue.Coordinator/ExchangeClock"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -56,6 +57,8 @@ type CoordinatorClient interface {
 	// Requests a merge of each shard into one sorted run, and returns at once.
 	CompactCollection(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error)
 	GetCollectionState(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionState, error)
+	// Returns the leader's copy of a record, for a proxy that cannot read the bucket. A leader up to 0.6.0 lacks it.
+	GetCollectionRecord(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionRecord, error)
 	// Takes a reading of the caller's wall clock, and returns the cluster time. A leader up to 0.6.0 lacks it.
 	ExchangeClock(ctx context.Context, in *ClockRequest, opts ...grpc.CallOption) (*ClockResponse, error)
 }
@@ -181,6 +184,16 @@ func (c *coordinatorClient) GetCollectionState(ctx context.Context, in *Collecti
 	return out, nil
 }
 
+func (c *coordinatorClient) GetCollectionRecord(ctx context.Context, in *CollectionRequest, opts ...grpc.CallOption) (*CollectionRecord, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CollectionRecord)
+	err := c.cc.Invoke(ctx, Coordinator_GetCollectionRecord_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ExchangeClock(ctx context.Context, in *ClockRequest, opts ...grpc.CallOption) (*ClockResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClockResponse)
@@ -214,6 +227,8 @@ type CoordinatorServer interface {
 	// Requests a merge of each shard into one sorted run, and returns at once.
 	CompactCollection(context.Context, *CollectionRequest) (*CollectionState, error)
 	GetCollectionState(context.Context, *CollectionRequest) (*CollectionState, error)
+	// Returns the leader's copy of a record, for a proxy that cannot read the bucket. A leader up to 0.6.0 lacks it.
+	GetCollectionRecord(context.Context, *CollectionRequest) (*CollectionRecord, error)
 	// Takes a reading of the caller's wall clock, and returns the cluster time. A leader up to 0.6.0 lacks it.
 	ExchangeClock(context.Context, *ClockRequest) (*ClockResponse, error)
 	mustEmbedUnimplementedCoordinatorServer()
@@ -258,6 +273,9 @@ func (UnimplementedCoordinatorServer) CompactCollection(context.Context, *Collec
 }
 func (UnimplementedCoordinatorServer) GetCollectionState(context.Context, *CollectionRequest) (*CollectionState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCollectionState not implemented")
+}
+func (UnimplementedCoordinatorServer) GetCollectionRecord(context.Context, *CollectionRequest) (*CollectionRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCollectionRecord not implemented")
 }
 func (UnimplementedCoordinatorServer) ExchangeClock(context.Context, *ClockRequest) (*ClockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeClock not implemented")
@@ -470,6 +488,24 @@ func _Coordinator_GetCollectionState_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_GetCollectionRecord_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).GetCollectionRecord(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_GetCollectionRecord_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).GetCollectionRecord(ctx, req.(*CollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ExchangeClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ClockRequest)
 	if err := dec(in); err != nil {
@@ -534,6 +570,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCollectionState",
 			Handler:    _Coordinator_GetCollectionState_Handler,
+		},
+		{
+			MethodName: "GetCollectionRecord",
+			Handler:    _Coordinator_GetCollectionRecord_Handler,
 		},
 		{
 			MethodName: "ExchangeClock",

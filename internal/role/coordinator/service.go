@@ -210,3 +210,18 @@ func (c *coordinator) GetCollectionState(
 ) (*seguepb.CollectionState, error) {
 	return callMaintainer(ctx, c, maintainer.GetCollectionState, request)
 }
+
+// GetCollectionRecord implements seguepb.CoordinatorServer. The record's epoch shows which changes it includes.
+func (c *coordinator) GetCollectionRecord(
+	ctx context.Context,
+	request *seguepb.CollectionRequest,
+) (*seguepb.CollectionRecord, error) {
+	t, err := c.getTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if record := t.mirror.GetCollection(request.GetCollectionId()); record != nil {
+		return record, nil
+	}
+	return nil, status.Errorf(codes.NotFound, "collection %d has no record", request.GetCollectionId())
+}

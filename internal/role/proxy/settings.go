@@ -18,7 +18,7 @@ import (
 
 // The settings of a collection are its schema, attributes and replica count. The leader swaps the directory after
 // each change of them, so routing that is as new as the proxy's names has current settings. With older routing, the
-// proxy reads the record from the bucket.
+// proxy reads the record from the bucket or the leader.
 
 // settingsTimeout bounds the wait for routing or for the record.
 const settingsTimeout = 2 * time.Second
@@ -70,7 +70,7 @@ func (r *router) waitForSettings(ctx context.Context, required *routingTable, na
 func (r *router) readSettings(collectionID uint64, directory *seguepb.RecordHeader) error {
 	ctx, cancel := context.WithTimeout(context.Background(), settingsTimeout)
 	defer cancel()
-	record, err := r.readRecord(ctx, collectionID)
+	record, err := r.fetchRecord(ctx, collectionID, directory)
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,35 @@ func (r *router) readSettings(collectionID uint64, directory *seguepb.RecordHead
 		r.installTableLocked(r.table.Load().names)
 	}
 	return nil
+}
+
+// fetchRecord returns a record with every change that precedes directory, from the bucket or the leader, whichever
+// has it first. A leader that has lost the response to its swap of directory sends no routing until the bucket returns.
+func (r *router) fetchRecord(
+	ctx context.Context, collectionID uint64, directory *seguepb.RecordHeader,
+) (*seguepb.CollectionRecord, error) {
+	if r.getLeaderRecord == nil {
+		return r.readRecord(ctx, collectionID)
+	}
+	readContext, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	leaderRecords := make(chan *seguepb.CollectionRecord, 1)
+	go func() {
+		defer close(leaderRecords)
+		// A leader has stored a record before the swap that publishes it, and a later leader has read it since.
+		record, err := r.getLeaderRecord(readContext, collectionID)
+		if err == nil && record.GetHeader().GetEpoch() >= directory.GetEpoch() {
+			leaderRecords <- record
+			cancelRead()
+		}
+	}()
+	record, err := r.readRecord(readContext, collectionID)
+	if err != nil {
+		if record, isFound := <-leaderRecords; isFound {
+			return record, nil
+		}
+	}
+	return record, err
 }
 
 // getSettingsDirectoryLocked returns the newest directory whose preceding changes a collection's settings include.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
@@ -81,5 +82,23 @@ func TestMoveOfAnotherNameToACollectionDoesNotInterruptItsRequests(t *testing.T)
 		f.storeDirectory(revision, map[string]uint64{"first": 1, "second": 2}, 1)
 		require.NoError(t, f.source.ReadNames(t.Context()))
 		require.Equal(t, movedName == "first", errors.Is(f.source.router.checkName(collection), milvusapi.ErrStaleName))
+	}
+}
+
+func TestProxyWithoutTheBucketTakesARecordOnlyFromALeaderThatHasItsDirectory(t *testing.T) {
+	routes := &router{readRecord: func(ctx context.Context, _ uint64) (*seguepb.CollectionRecord, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}}
+	for leaderEpoch, isAccepted := range map[uint64]bool{1: false, 2: true, 3: true} {
+		bubble.RunTest(t, func(t *testing.T) {
+			routes.getLeaderRecord = func(context.Context, uint64) (*seguepb.CollectionRecord, error) {
+				return &seguepb.CollectionRecord{Header: &seguepb.RecordHeader{Epoch: leaderEpoch}}, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), settingsTimeout)
+			defer cancel()
+			record, err := routes.fetchRecord(ctx, 1, &seguepb.RecordHeader{Epoch: 2})
+			require.Equal(t, isAccepted, err == nil && record != nil && ctx.Err() == nil, leaderEpoch)
+		})
 	}
 }
