@@ -397,10 +397,12 @@ func (x *RehearsalComparison) GetNewHitCount() uint64 {
 // Writes the shard's records in chunks [inputs.flush_sequence, end_sequence) as one sorted run and
 // one tombstone file, which has the last position of every key that was put or deleted.
 type FlushTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndSequence   uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// The run omits each row that an input segment has. A repair sets it, and workers up to 0.6.0 refuse it.
+	OmitsStoredRows bool `protobuf:"varint,2,opt,name=omits_stored_rows,json=omitsStoredRows,proto3" json:"omits_stored_rows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FlushTask) Reset() {
@@ -438,6 +440,13 @@ func (x *FlushTask) GetEndSequence() uint64 {
 		return x.EndSequence
 	}
 	return 0
+}
+
+func (x *FlushTask) GetOmitsStoredRows() bool {
+	if x != nil {
+		return x.OmitsStoredRows
+	}
+	return false
 }
 
 // Merges the input segments into one sorted run under the active codebooks, without the rows that
@@ -812,9 +821,10 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\vdifferences\x18\x04 \x03(\tR\vdifferences\x12&\n" +
 	"\x0fexact_hit_count\x18\x05 \x01(\x04R\rexactHitCount\x12\"\n" +
 	"\rold_hit_count\x18\x06 \x01(\x04R\voldHitCount\x12\"\n" +
-	"\rnew_hit_count\x18\a \x01(\x04R\vnewHitCount\".\n" +
+	"\rnew_hit_count\x18\a \x01(\x04R\vnewHitCount\"Z\n" +
 	"\tFlushTask\x12!\n" +
-	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\"6\n" +
+	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12*\n" +
+	"\x11omits_stored_rows\x18\x02 \x01(\bR\x0fomitsStoredRows\"6\n" +
 	"\vRewriteTask\x12'\n" +
 	"\x0fpartition_depth\x18\x01 \x01(\rR\x0epartitionDepth\"0\n" +
 	"\x13MergeTombstonesTask\x12\x19\n" +

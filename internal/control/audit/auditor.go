@@ -31,6 +31,8 @@ type Auditor struct {
 	cluster   *state.Cluster
 	runner    *jobs.Runner
 	sweepWake chan struct{}
+	// segmentBytes is the Task.target_segment_bytes of a flush.
+	segmentBytes uint64
 
 	// The cluster's mutex guards the following fields.
 	collections map[uint64]*collectionState
@@ -55,10 +57,10 @@ type collectionState struct {
 }
 
 // New returns the auditor for the term of cluster.
-func New(cluster *state.Cluster, runner *jobs.Runner) *Auditor {
+func New(cluster *state.Cluster, runner *jobs.Runner, segmentBytes uint64) *Auditor {
 	return &Auditor{
 		cluster: cluster, runner: runner, sweepWake: make(chan struct{}, 1), collections: map[uint64]*collectionState{},
-		queryNodeTimes: map[string]time.Time{},
+		queryNodeTimes: map[string]time.Time{}, segmentBytes: segmentBytes,
 	}
 }
 

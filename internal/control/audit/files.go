@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -18,8 +20,10 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage, ma
 	}
 	segment := damage.Reference.Segment
 	if segment != nil {
-		r.Remedy = fmt.Sprintf("remove segment %s from %s. Saves the other rows; loses up to %d rows",
-			segment.GetId(), users, segment.GetRowCount())
+		r.Remedy = fmt.Sprintf("remove segment %s from %s. Saves the other rows, and those that the log still has; "+
+			"loses up to %d rows", segment.GetId(), users, segment.GetRowCount())
+		// The last removal replays the log, so it must be that of the latest segment.
+		r.order = math.MinInt + int(segment.GetDeletesAppliedSequence())
 	} else {
 		r.Remedy = fmt.Sprintf("compute the tombstones of %s from the log and the segments. Saves every row, in its "+
 			"latest version; loses the file's deletes that the log no longer has, so those rows can reappear", users)
@@ -39,7 +43,8 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage, ma
 		if segment == nil {
 			return a.replaceTombstoneFile(ctx, collectionID, damage.Key, markLoss)
 		}
-		isRebuilt, err := a.rebuildSegmentFile(ctx, collectionID, damage.Reference)
+		err := a.rebuildSegmentFiles(ctx, marker)
+		isRebuilt := marker.isRebuilt[damage.Key]
 		if isRebuilt {
 			r.Remedy, r.LosesData = "write the file again from the log; loses nothing", false
 		}
@@ -49,22 +54,72 @@ func (a *Auditor) planFileRemoval(collectionID uint64, damage catalog.Damage, ma
 		if err := markLoss(); err != nil {
 			return err
 		}
-		return a.removeSegment(ctx, collectionID, segment.GetId())
+		replayedRowCount, err := a.removeSegment(ctx, collectionID, segment.GetId())
+		if replayedRowCount > 0 {
+			r.Remedy += fmt.Sprintf(". %d rows were written again from the log", replayedRowCount)
+		}
+		return err
 	}
 	return r
 }
 
-func (a *Auditor) removeSegment(ctx context.Context, collectionID uint64, segmentID string) error {
-	removeFiles := func(_ uint32, contents *seguepb.ShardContents) ([]*seguepb.FileReference, error) {
+// rebuildSegmentFiles tries each damaged segment file once for the remedies of one plan. A file that was rebuilt after
+// a replay would repeat the replayed rows.
+func (a *Auditor) rebuildSegmentFiles(ctx context.Context, marker *lossMarker) error {
+	for _, damage := range a.cluster.Mirror.ListDamages(marker.collectionID) {
+		if _, isTried := marker.isRebuilt[damage.Key]; isTried || !isFile(damage) || damage.IsDerived() ||
+			damage.Reference.Segment == nil {
+			continue
+		}
+		isRebuilt, err := a.rebuildSegmentFile(ctx, marker.collectionID, damage.Reference)
+		if err != nil {
+			return err
+		}
+		marker.isRebuilt[damage.Key] = isRebuilt
+	}
+	return nil
+}
+
+// removeSegment replaces a segment with those of its rows that the log still has, and returns their highest count in a
+// shard or a snapshot. While another damaged segment remains, the removal of that one replays the log.
+func (a *Auditor) removeSegment(
+	ctx context.Context, collectionID uint64, segmentID string,
+) (replayedRowCount uint64, _ error) {
+	// The caller's operation slot keeps garbage collection away from the outputs.
+	defer a.cluster.RequestListing(collectionID)
+	records, damages := a.cluster.Mirror.GetCollectionRecords(collectionID), a.cluster.Mirror.ListDamages(collectionID)
+	isDamaged := func(file *seguepb.FileReference) bool {
+		return slices.ContainsFunc(damages, func(damage catalog.Damage) bool { return damage.Key == file.GetKey() })
+	}
+	hasDamage := func(segment *seguepb.Segment) bool { return slices.ContainsFunc(segment.GetFiles(), isDamaged) }
+	replaceSegment := func(shardID uint32, contents *seguepb.ShardContents) ([]*seguepb.FileReference, error) {
 		index := slices.IndexFunc(contents.GetSegments(), func(segment *seguepb.Segment) bool {
 			return segment.GetId() == segmentID
 		})
 		if index < 0 {
 			return nil, nil
 		}
-		removed := catalog.ListSegmentFiles(contents.Segments[index])
+		lost := contents.Segments[index]
 		contents.Segments = slices.Delete(contents.Segments, index, index+1)
-		return removed, nil
+		if slices.ContainsFunc(contents.GetSegments(), hasDamage) {
+			return catalog.ListSegmentFiles(lost), nil
+		}
+		replayed, err := a.replayRows(ctx, records, shardID, contents, lost)
+		if err != nil {
+			return nil, fmt.Errorf("write the rows of segment %s again from the log: %w", segmentID, err)
+		}
+		var rowCount uint64
+		for _, segment := range replayed.GetSegments() {
+			rowCount += segment.GetRowCount()
+		}
+		replayedRowCount = max(replayedRowCount, rowCount)
+		contents.Segments = append(contents.Segments, replayed.GetSegments()...)
+		contents.TombstoneFiles = append(contents.TombstoneFiles, replayed.GetTombstoneFiles()...)
+		slices.SortStableFunc(contents.TombstoneFiles, func(left, right *seguepb.TombstoneFile) int {
+			return cmp.Compare(left.GetEndSequence(), right.GetEndSequence())
+		})
+		return catalog.ListSegmentFiles(lost), nil
 	}
-	return a.updateContents(ctx, collectionID, removeFiles)
+	err := a.updateContents(ctx, collectionID, replaceSegment)
+	return replayedRowCount, err
 }

@@ -91,7 +91,7 @@ func (a *Auditor) planRemedies(collectionID uint64) (remedies []remedy) {
 		return nil
 	}
 	records := a.cluster.Mirror.GetCollectionRecords(collectionID)
-	marker := &lossMarker{mirror: a.cluster.Mirror, collectionID: collectionID}
+	marker := &lossMarker{mirror: a.cluster.Mirror, collectionID: collectionID, isRebuilt: map[string]bool{}}
 	for _, damage := range damages {
 		r := a.planRemedy(records, damage, marker)
 		r.CollectionName = records.Name
@@ -180,6 +180,8 @@ type lossMarker struct {
 	mirror       *catalog.Mirror
 	collectionID uint64
 	isMarked     bool
+	// isRebuilt has the result of rebuildSegmentFile by key.
+	isRebuilt map[string]bool
 }
 
 func (m *lossMarker) markLoss(ctx context.Context) error {

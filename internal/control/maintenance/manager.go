@@ -81,7 +81,7 @@ func newManager(
 ) *Manager {
 	config = config.applyDefaults()
 	runner := jobs.NewRunner(cluster, connect, config.DisableThrottle)
-	auditor := audit.New(cluster, runner)
+	auditor := audit.New(cluster, runner, config.SegmentBytes)
 	return &Manager{
 		Service: snapshot.NewService(cluster, runner, listRegistrations, config.SegmentBytes),
 		garbage: gc.NewService(cluster, runner, auditor, values, config.GracePeriod),

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"maps"
 	"testing"
 	"time"
 
@@ -185,4 +186,47 @@ func TestRepairWritesALostSegmentAgainAfterSchemaChanges(t *testing.T) {
 		require.Len(t, repaired, 1)
 		require.False(t, repaired[0].GetLosesData())
 	})
+}
+
+func TestRepairReplaysTheRowsOfLostSegmentsThatAMergeWrote(t *testing.T) {
+	for name, lostCount := range map[string]int{"one segment": 1, "two segments": 2} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, Config{GracePeriod: -1, SegmentBytes: 4 << 10}, func(t *testing.T, c *testCluster) {
+				c.writeDeletes()
+				c.writeChunk(1, makeKeys(500, 200), record.Upsert)
+				c.compact(1)
+				time.Sleep(settleDelay)
+				merged, snapshotRows := c.getContents(1, 1).GetSegments(), maps.Clone(c.expected[1])
+				require.Greater(t, len(merged), lostCount)
+				c.createSnapshot("backup", "c")
+				c.writeChunk(1, makeKeys(20, 5), record.Delete)
+				c.writeChunk(1, makeKeys(30, 5), record.Upsert)
+				for _, segment := range merged[len(merged)-lostCount:] {
+					c.replaceObject(segment.GetFiles()[0].GetKey(), nil)
+				}
+				result := c.repair()
+				require.Len(t, result.GetRepaired(), lostCount)
+				require.Contains(t, result.GetRepaired()[lostCount-1].GetRemedy(), "rows were written again")
+				requireRows := func(collectionID uint64, expected map[uint64]uint64) {
+					replica := c.loadReplica(nil, c.newCache(t.TempDir()), collectionID)
+					requireVectors(t, expected, searchAllRows(t.Context(), replica))
+				}
+				requireRows(1, c.expected[1])
+				c.compact(1)
+				time.Sleep(settleDelay)
+				requireRows(1, c.expected[1])
+				var rowCount uint64
+				for _, segment := range c.getContents(1, 1).GetSegments() {
+					rowCount += segment.GetRowCount()
+				}
+				require.EqualValues(t, len(c.expected[1]), rowCount)
+				_, err := c.manager.RestoreSnapshot(
+					t.Context(),
+					&seguepb.SnapshotRequest{Name: "backup", CollectionName: "restored"},
+				)
+				require.NoError(t, err)
+				requireRows(3, snapshotRows)
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,12 +63,16 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	storedPositions, err := a.listStoredPositions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var tombstones *keyindex.Tombstones
 	sources := make([]*rowSource, len(parts))
 	err = a.threads.runJob(ctx, func() error {
 		tombstones = keyindex.MergeTombstones(sets, a.maxColumnBytes)
 		for index := range parts {
-			sources[index] = a.newLogSource(parts[index].rows, len(fields), tombstones)
+			sources[index] = a.newLogSource(parts[index].rows, len(fields), tombstones, storedPositions)
 		}
 		return nil
 	})
@@ -91,6 +96,34 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	}
 	result.TombstoneFiles = tombstoneFiles
 	return result, nil
+}
+
+// listStoredPositions returns the positions of the flushed chunks' rows that the run must omit.
+func (a *attempt) listStoredPositions(ctx context.Context) (map[schema.Position]bool, error) {
+	if !a.task.GetFlush().GetOmitsStoredRows() {
+		return nil, nil
+	}
+	var mutex sync.Mutex
+	stored, start, end := map[schema.Position]bool{}, a.task.GetInputs().
+		GetFlushSequence(),
+		a.task.GetFlush().
+			GetEndSequence()
+	err := a.visitSegments(ctx, func(ctx context.Context, _ int, input *seguepb.Segment) error {
+		reader, err := a.openRemoteSegment(ctx, input)
+		if err != nil {
+			return err
+		}
+		_, positions, err := a.readKeys(reader)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, position := range positions {
+			if start <= position.Sequence() && position.Sequence() < end {
+				stored[position] = true
+			}
+		}
+		return err
+	})
+	return stored, err
 }
 
 // readLogEntries returns the shard's records below endSequence, in groups of about logPartBytes.
@@ -165,7 +198,12 @@ func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
 	return part, nil
 }
 
-func (a *attempt) newLogSource(rows column.Batch, indexedFieldCount int, tombstones *keyindex.Tombstones) *rowSource {
+func (a *attempt) newLogSource(
+	rows column.Batch,
+	indexedFieldCount int,
+	tombstones *keyindex.Tombstones,
+	storedPositions map[schema.Position]bool,
+) *rowSource {
 	source := &rowSource{
 		rowCount: rows.Len(), vectors: make([]column.Vectors, len(rows)), lists: make([][]uint32, indexedFieldCount),
 		readColumn: func(fieldID uint32) (column.Column, error) { return *rows.Find(fieldID), nil },
@@ -180,7 +218,7 @@ func (a *attempt) newLogSource(rows column.Batch, indexedFieldCount int, tombsto
 		}
 	}
 	for row, position := range column.Cast[schema.Position](rows.Find(schema.PositionFieldID).Data) {
-		if !tombstones.CoversRow(rows.Keys().Bytes(row), position) {
+		if !tombstones.CoversRow(rows.Keys().Bytes(row), position) && !storedPositions[position] {
 			source.liveRows = append(source.liveRows, uint32(row))
 		}
 	}

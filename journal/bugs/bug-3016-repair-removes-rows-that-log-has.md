@@ -1,0 +1,19 @@
+# BUG-3016: `repair` removed rows that the log still had
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** After the loss of a merged segment, 0 of 2,000 rows remained, although the untrimmed log had every one. With a smaller `--segment-bytes`, 1,600 did.
+
+**Cause.** The repair accepted only a repeated flush with the same bytes, which a merge rarely has, and it repeated flushes with the default segment size.
+
+**Fix.** The repeated flush has the configured size. If no output is identical, the repair flushes the untrimmed chunks below the segment's sequence again, and omits each row whose position a remaining segment has. The outputs and their tombstones replace the segment in one swap.
+
+- The tombstones reach to the flush sequence, because a merge may have dropped a replayed row together with the tombstone that covered it.
+- The replay starts after the last damaged chunk, which may have deleted any earlier row.
+- With several lost segments, every identical rebuild precedes the first removal, and only the last removal replays. A file that returned after a replay would repeat its rows.
+
+Lowering the flush sequence instead would store each surviving row twice, since a tombstone does not cover a row of its own position. The remedy still counts as a loss, because a segment does not record its lowest position.
+
+**Tests.** `TestRepairReplaysTheRowsOfLostSegmentsThatAMergeWrote`.
+
+**Cost.** The repair reads the keys of the shard's recent segments once per 256 chunks. It fails, and keeps the segment, if the replay fails or its worker runs 0.6.0.
