@@ -8,4 +8,4 @@
 
 **Fix.** [The lock of BUG-2007](bug-2007-snapshot-loses-moved-rows.md).
 
-**Tests.** `TestSnapshotLacksTheRemovalsThatFollowTheStartOfItsFlush`.
+**Tests.** `TestSnapshotHasARemovalOnlyWithTheWritesThatPrecedeIt`.

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -37,36 +38,57 @@ func (c *testCluster) removeRows(ctx context.Context, change *seguepb.SchemaChan
 	return err
 }
 
-func TestSnapshotLacksTheRemovalsThatFollowTheStartOfItsFlush(t *testing.T) {
-	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
-		c.createCollection("c", 1, noMetric)
-		require.NoError(t, c.removeRows(t.Context(), partitionCreation))
-		require.NoError(t, c.removeRows(t.Context(), newTTLChange(3600)))
-		c.write(1, makeKeys(0, 5), false)
-		startTime, results := time.Now(), make(chan error, 3)
-		release := c.holdTasks(func(*seguepb.Task) bool { return true })
-		go func() {
-			_, err := c.manager.CreateSnapshot(
-				t.Context(),
-				&seguepb.SnapshotRequest{Name: "backup", CollectionName: "c"},
-			)
-			results <- err
-		}()
-		time.Sleep(time.Second)
-		for _, change := range []*seguepb.SchemaChange{partitionDrop, newTTLChange(1)} {
-			go func() { results <- c.removeRows(t.Context(), change) }()
-		}
-		time.Sleep(5 * time.Second)
-		release()
-		for range cap(results) {
-			require.NoError(t, <-results)
-		}
-		record := c.mirror.GetDirectory().GetSnapshots()["backup"].GetCollection()
-		require.Len(t, record.GetSchema().GetPartitions(), 1)
-		require.EqualValues(t, 3600, record.GetSchema().GetTtlSeconds())
-		require.Equal(t, startTime.Add(-time.Hour).UnixMilli(), record.GetRowRemoval().GetCutoffUnixMs())
-		require.Empty(t, c.mirror.GetCollection(1).GetSchema().GetPartitions())
-	})
+// A client writes and then changes a removal during each of the first conflictCount flushes of a snapshot.
+func TestSnapshotHasARemovalOnlyWithTheWritesThatPrecedeIt(t *testing.T) {
+	changes := []*seguepb.SchemaChange{partitionDrop, newTTLChange(1800), newTTLChange(900)}
+	for conflictCount := range len(changes) + 1 {
+		t.Run(fmt.Sprint(conflictCount), func(t *testing.T) {
+			runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+				c.createCollection("c", 1, noMetric)
+				require.NoError(t, c.removeRows(t.Context(), partitionCreation))
+				require.NoError(t, c.removeRows(t.Context(), newTTLChange(3600)))
+				c.write(1, makeKeys(0, 5), false)
+				flushEnds, result := make(chan struct{}), make(chan error, 1)
+				c.change(func() {
+					c.interceptTask = func(_ context.Context, task *seguepb.Task, _ *seguepb.TaskResult) error {
+						if isFlush(task) {
+							<-flushEnds
+						}
+						return nil
+					}
+				})
+				go func() {
+					request := &seguepb.SnapshotRequest{Name: "backup", CollectionName: "c"}
+					_, err := c.manager.CreateSnapshot(t.Context(), request)
+					result <- err
+				}()
+				expected, minFlushSequence := c.mirror.GetCollection(1).GetSchema(), uint64(2)
+				for index, change := range changes[:conflictCount] {
+					time.Sleep(time.Second)
+					_, isAcquired := c.mirror.TryBeginExpiry(1)
+					require.False(t, isAcquired)
+					c.write(1, makeKeys(5+index, 1), false)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					err := c.removeRows(ctx, change)
+					cancel()
+					// Only the third flush suspends the removals.
+					require.Equal(t, index < 2, err == nil)
+					if err == nil {
+						expected, minFlushSequence = c.mirror.GetCollection(1).GetSchema(), minFlushSequence+1
+					}
+					flushEnds <- struct{}{}
+				}
+				close(flushEnds)
+				require.NoError(t, <-result)
+				snapshot := c.mirror.GetDirectory().GetSnapshots()["backup"]
+				require.True(t, proto.Equal(expected, snapshot.GetCollection().GetSchema()))
+				contents := c.mirror.GetManifest(1, 1).GetSnapshots()[snapshot.GetId()]
+				require.GreaterOrEqual(t, contents.GetFlushSequence(), minFlushSequence)
+				require.GreaterOrEqual(t, snapshot.GetCollection().GetRowRemoval().GetCutoffUnixMs(),
+					snapshot.GetCreatedUnixMs()-1000*expected.GetTtlSeconds())
+			})
+		})
+	}
 }
 
 func TestRecoveredSnapshotHasTheRemovalsOfItsCreation(t *testing.T) {

@@ -133,7 +133,7 @@ func (e *catalogEditor) advanceExpiry(ctx context.Context, collectionID uint64) 
 		return err
 	}
 	// A running snapshot only delays the swap.
-	release, isAcquired := e.mirror.TryBeginRowRemoval(collectionID)
+	release, isAcquired := e.mirror.TryBeginExpiry(collectionID)
 	if !isAcquired {
 		return nil
 	}

@@ -82,8 +82,7 @@ func TestExpiredRowsStayRemovedWhenTheTTLIsTurnedOff(t *testing.T) {
 			c.setTTL(items, ttl)
 		},
 		"after a snapshot has delayed the swaps": func(c *testCluster, items uint64) {
-			resume, err := c.getTerm().mirror.SuspendRowRemovals(c.ctx, items)
-			require.NoError(c, err)
+			resume := c.getTerm().mirror.DeferExpiry(items)
 			cutoff := c.getCutoff(items)
 			time.Sleep(time.Minute)
 			require.Equal(c, cutoff, c.getCutoff(items))

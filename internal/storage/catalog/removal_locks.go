@@ -23,13 +23,14 @@ type removalLock struct {
 	semaphore *semaphore.Weighted
 	// userCount includes the calls that wait.
 	userCount int
+	// deferralCount counts the running calls of DeferExpiry.
+	deferralCount int
 }
 
-// acquireLock calls acquire with the semaphore of a collection, of which it must take weight or fail.
-func (l *removalLocks) acquireLock(
-	collectionID uint64, weight int64, acquire func(*semaphore.Weighted) bool,
-) (release func(), isAcquired bool) {
+// addUser returns the lock of a collection, which exists until removeUser, with deferralCount more deferrals.
+func (l *removalLocks) addUser(collectionID uint64, deferralCount int) (_ *removalLock, removeUser func()) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.locks == nil {
 		l.locks = map[uint64]*removalLock{}
 	}
@@ -37,28 +38,23 @@ func (l *removalLocks) acquireLock(
 		l.locks[collectionID] = &removalLock{semaphore: semaphore.NewWeighted(exclusiveWeight)}
 	}
 	lock := l.locks[collectionID]
-	lock.userCount++
-	l.mutex.Unlock()
-	removeUser := func() {
+	lock.userCount, lock.deferralCount = lock.userCount+1, lock.deferralCount+deferralCount
+	return lock, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if lock.userCount--; lock.userCount == 0 {
+		if lock.userCount, lock.deferralCount = lock.userCount-1, lock.deferralCount-deferralCount; lock.userCount == 0 {
 			delete(l.locks, collectionID)
 		}
 	}
-	if !acquire(lock.semaphore) {
-		removeUser()
-		return nil, false
-	}
-	return sync.OnceFunc(func() { lock.semaphore.Release(weight); removeUser() }), true
 }
 
 func (l *removalLocks) waitForLock(ctx context.Context, collectionID uint64, weight int64) (release func(), err error) {
-	release, _ = l.acquireLock(collectionID, weight, func(lock *semaphore.Weighted) bool {
-		err = lock.Acquire(ctx, weight)
-		return err == nil
-	})
-	return release, err
+	lock, removeUser := l.addUser(collectionID, 0)
+	if err := lock.semaphore.Acquire(ctx, weight); err != nil {
+		removeUser()
+		return nil, err
+	}
+	return sync.OnceFunc(func() { lock.semaphore.Release(weight); removeUser() }), nil
 }
 
 // BeginRowRemoval precedes a swap of a collection's record that can remove rows. It waits for SuspendRowRemovals, and
@@ -67,13 +63,24 @@ func (m *Mirror) BeginRowRemoval(ctx context.Context, collectionID uint64) (rele
 	return m.removalLocks.waitForLock(ctx, collectionID, 1)
 }
 
-// TryBeginRowRemoval is BeginRowRemoval without the wait.
-func (m *Mirror) TryBeginRowRemoval(collectionID uint64) (release func(), isAcquired bool) {
-	return m.removalLocks.acquireLock(
-		collectionID,
-		1,
-		func(lock *semaphore.Weighted) bool { return lock.TryAcquire(1) },
-	)
+// TryBeginExpiry is BeginRowRemoval for a periodic advance of the cutoff. It fails instead of waiting, and during
+// DeferExpiry.
+func (m *Mirror) TryBeginExpiry(collectionID uint64) (release func(), isAcquired bool) {
+	lock, removeUser := m.removalLocks.addUser(collectionID, 0)
+	m.removalLocks.mutex.Lock()
+	isAcquired = lock.deferralCount == 0 && lock.semaphore.TryAcquire(1)
+	m.removalLocks.mutex.Unlock()
+	if !isAcquired {
+		removeUser()
+		return nil, false
+	}
+	return func() { lock.semaphore.Release(1); removeUser() }, true
+}
+
+// DeferExpiry makes TryBeginExpiry fail until resume, and delays no call of a client.
+func (m *Mirror) DeferExpiry(collectionID uint64) (resume func()) {
+	_, resume = m.removalLocks.addUser(collectionID, 1)
+	return resume
 }
 
 // SuspendRowRemovals returns when the mirror has every removal that a collection's record will have until resume.
