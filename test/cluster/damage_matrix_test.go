@@ -330,6 +330,7 @@ func (image *bucketImage) restoreCluster(t *testing.T) *testCluster {
 		require.NoError(t, c.StartNode(c.ctx, id, localcluster.NodeOptions{}))
 	}
 	require.NoError(t, c.LaunchNode(c.ctx, localcluster.ServiceBalancer, localcluster.NodeOptions{}))
+	require.NoError(t, objstore.Create(c.ctx, c.store, catalog.AcceptedMarkerKey, nil, nil))
 	for key, data := range image.objects {
 		// A restore to another store omits these objects.
 		if !strings.HasPrefix(key, catalog.BucketNamesPrefix) {

@@ -167,6 +167,7 @@ func (c *testCluster) loadFixture(archive *zip.ReadCloser, generation format.Gen
 	for key := range c.readBucket() {
 		require.NoError(c.t, c.store.Delete(c.ctx, key))
 	}
+	require.NoError(c.t, objstore.Create(c.ctx, c.store, "trim/markers/accepted", nil, nil))
 	versions := format.Versions{}
 	for _, file := range archive.File {
 		// As in the move of a cluster to another bucket, the copy omits the names of its source.

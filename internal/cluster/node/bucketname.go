@@ -12,10 +12,36 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
+// acceptanceSteps tells an operator how to start on a bucket that may be an outdated copy.
+var acceptanceSteps = fmt.Sprintf("delete every object under %q from it, and create the empty object %q",
+	catalog.BucketNamesPrefix, catalog.AcceptedMarkerKey)
+
 // recordBucketName stores the bucket's name and endpoint in the bucket. Unless hasVerifyingPeer is set, it returns
-// ErrBucketCopy if the bucket has only other names, or only other endpoints. A replica at another endpoint cannot be
-// told from a new address of the same store, so an operator must accept both.
+// ErrBucketCopy if the bucket has only other names or only other endpoints, or has lost its names without an
+// operator's acceptance.
 func (p *process) recordBucketName(ctx context.Context, hasVerifyingPeer bool) error {
+	// The markers change after the names, and are listed before them.
+	markers, err := objstore.List(ctx, p.store, catalog.MarkersPrefix, "", 0)
+	if err != nil {
+		return err
+	}
+	hasMarker := func(key string) bool {
+		return slices.ContainsFunc(markers, func(marker objstore.ObjectInfo) bool { return marker.Key == key })
+	}
+	isNamed, isAccepted := hasMarker(catalog.NamedMarkerKey), hasMarker(catalog.AcceptedMarkerKey)
+	err = p.recordNameAndEndpoint(ctx, hasVerifyingPeer, isNamed && !isAccepted)
+	if err == nil && !isNamed {
+		err = p.createBucketMarker(ctx, catalog.NamedMarkerKey)
+	}
+	if err == nil && isAccepted {
+		err = objstore.Delete(ctx, p.store, catalog.AcceptedMarkerKey)
+	}
+	return err
+}
+
+// recordNameAndEndpoint cannot tell a replica at another endpoint from a new address of the same store, so an operator
+// must accept both.
+func (p *process) recordNameAndEndpoint(ctx context.Context, hasVerifyingPeer, expectsNames bool) error {
 	objects, err := objstore.List(ctx, p.store, catalog.BucketNamesPrefix, "", 0)
 	if err != nil {
 		return err
@@ -23,6 +49,9 @@ func (p *process) recordBucketName(ctx context.Context, hasVerifyingPeer bool) e
 	objects = slices.DeleteFunc(objects, func(object objstore.ObjectInfo) bool {
 		return object.Key == catalog.LogOwnersKey
 	})
+	if len(objects) == 0 && expectsNames && !hasVerifyingPeer {
+		return newBucketCopyError(fmt.Sprintf("%q is empty", catalog.BucketNamesPrefix), catalog.NamedMarkerKey)
+	}
 	findKey := func(isMatch func(key string) bool) string {
 		for _, object := range objects {
 			if isMatch(object.Key) {
@@ -53,7 +82,7 @@ func (p *process) recordBucketName(ctx context.Context, hasVerifyingPeer bool) e
 	return p.createBucketMarker(ctx, endpointKey)
 }
 
-// createBucketMarker stores an object whose content is its key below catalog.BucketNamesPrefix.
+// createBucketMarker stores an object whose content is its key without catalog.BucketNamesPrefix.
 func (p *process) createBucketMarker(ctx context.Context, key string) error {
 	err := objstore.Create(ctx, p.store, key, []byte(strings.TrimPrefix(key, catalog.BucketNamesPrefix)), nil)
 	if errors.Is(err, objstore.ErrPreconditionFailed) {
@@ -64,5 +93,5 @@ func (p *process) createBucketMarker(ctx context.Context, key string) error {
 
 func newBucketCopyError(difference, key string) error {
 	return fmt.Errorf("%w: %s, and it has the object %q; to move or restore the cluster to this bucket or "+
-		"endpoint, delete every object under %q from it", ErrBucketCopy, difference, key, catalog.BucketNamesPrefix)
+		"endpoint, %s", ErrBucketCopy, difference, key, acceptanceSteps)
 }

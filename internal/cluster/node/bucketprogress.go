@@ -23,8 +23,7 @@ func (p *process) checkBucketProgress(ctx context.Context) error {
 	err := p.findMissingChange(ctx)
 	if errors.Is(err, catalog.ErrOutdatedBucket) {
 		return fmt.Errorf("%w: %w, which this etcd's nodes have written; check --s3-endpoint. To continue without "+
-			"the later writes, as after a restore from a backup, delete every object under %q from it, and start an "+
-			"empty etcd", ErrBucketCopy, err, catalog.BucketNamesPrefix)
+			"the later writes, as after a restore from a backup, start an empty etcd, %s", ErrBucketCopy, err, acceptanceSteps)
 	}
 	return err
 }

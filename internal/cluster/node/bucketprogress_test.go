@@ -123,6 +123,8 @@ func TestReplicaAtAnotherEndpointIsRefusedUntilAnOperatorAcceptsIt(t *testing.T)
 	for _, key := range listBucketMarkers(t, f.config.S3) {
 		require.NoError(t, connectStore(t, f.config.S3).Delete(t.Context(), key))
 	}
+	f.requireRefusal(ErrBucketCopy, catalog.AcceptedMarkerKey)
+	require.NoError(t, objstore.Create(t.Context(), connectStore(t, f.config.S3), catalog.AcceptedMarkerKey, nil, nil))
 	f.startNode()
 	f.waitForStart()
 }

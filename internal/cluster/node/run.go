@@ -287,6 +287,9 @@ func (p *process) joinCluster(ctx context.Context, background *sync.WaitGroup) e
 		background.Go(func() { p.fail(p.pollCluster(ctx)) })
 		background.Go(func() { p.probeUploads(ctx) })
 		background.Go(func() { p.answerRelayedProbes(ctx) })
+		if p.env.HasCapability(CapabilityLog) {
+			background.Go(func() { p.stopOnUnsafeStore(ctx) })
+		}
 		if p.env.HasCapability(CapabilityCoordinate) {
 			background.Go(func() { p.collectProbes(ctx) })
 		}

@@ -12,7 +12,13 @@ const probeCollectionInterval = 5 * time.Minute
 
 // checkStore waits for the bucket, and returns objstore.ErrUnsafeStore if the store cannot keep the data safe.
 func (p *process) checkStore(ctx context.Context) error {
-	check := func() error { return p.store.Check(ctx) }
+	monitor := p.newStoreMonitor()
+	check := func() error {
+		if err := p.store.Check(ctx); err != nil {
+			return monitor.recordProof(ctx, err)
+		}
+		return monitor.checkMarker(ctx)
+	}
 	return p.retryWithWarning(ctx, "the bucket is unavailable; retrying", check)
 }
 

@@ -199,6 +199,11 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
+	if strings.HasPrefix(key, catalog.MarkersPrefix) {
+		description := newDescription(data)
+		description.Kind, description.Content = "marker", string(data)
+		return description, nil
+	}
 	if name, isBucketName := strings.CutPrefix(
 		key,
 		catalog.BucketNamesPrefix,

@@ -16,6 +16,9 @@ import (
 // racingWriteCount PUTs compete for each condition. Every start of a node repeats the race.
 const racingWriteCount = 6
 
+// creationRaceCount races make CheckCreations find a fault that one race often misses.
+const creationRaceCount = 4
+
 var (
 	// ErrUnsafeStore reports a store that lacks a property on which the data depends.
 	ErrUnsafeStore = errors.New("the object store is unsafe")
@@ -23,18 +26,25 @@ var (
 	ErrConditionIgnored = fmt.Errorf("%w: it does not enforce conditional writes", ErrUnsafeStore)
 	// ErrStaleRead reports a GET or a listing that does not reflect an acknowledged PUT or DELETE.
 	ErrStaleRead = fmt.Errorf("%w: it is not strongly consistent", ErrUnsafeStore)
+	// ErrStaleObject is the ErrStaleRead of a GET.
+	ErrStaleObject = fmt.Errorf("%w: a GET does not return the last acknowledged PUT", ErrStaleRead)
 	// ErrDigestIgnored reports a store that accepts a damaged upload.
 	ErrDigestIgnored = fmt.Errorf("%w: it does not verify the checksums of uploads", ErrUnsafeStore)
 )
 
-// Check returns ErrUnsafeStore unless the store passes CheckConsistency and refuses a damaged upload.
+// Check returns ErrUnsafeStore unless the store passes CheckConsistency and CheckCreations, and refuses a damaged upload.
 func (s *S3) Check(ctx context.Context) error {
 	var verifiesCRC32C bool
-	var digestError error
+	var digestError, creationError error
 	var running sync.WaitGroup
 	running.Go(func() { verifiesCRC32C, digestError = s.checkDigests(ctx) })
+	running.Go(func() { creationError = CheckCreations(ctx, s) })
 	err := CheckConsistency(ctx, s)
 	running.Wait()
+	// CheckConsistency shows whether the store is available.
+	if errors.Is(creationError, ErrUnsafeStore) {
+		return creationError
+	}
 	if err := cmp.Or(err, digestError); err != nil {
 		return err
 	}
@@ -76,6 +86,29 @@ func CheckConsistency(ctx context.Context, store Store) error {
 		}
 		return checkListing(ctx, store, key, 0, "DELETE")
 	})
+}
+
+// CheckCreations returns ErrConditionIgnored if several concurrent PUTs create one key.
+func CheckCreations(ctx context.Context, store Store) error {
+	return runConcurrentProbes(ctx, store, creationRaceCount, func(ctx context.Context, key string) error {
+		create := func(data []byte) (string, error) { return store.Put(ctx, key, data, PutOptions{}) }
+		_, err := raceWrites(ctx, store, key, "If-None-Match: *", create)
+		return err
+	})
+}
+
+// runConcurrentProbes prefers ErrUnsafeStore to any other error.
+func runConcurrentProbes(ctx context.Context, store Store, count int, probe func(context.Context, string) error) error {
+	errs := make([]error, count)
+	var probes sync.WaitGroup
+	for index := range errs {
+		probes.Go(func() { errs[index] = RunProbe(ctx, store, probe) })
+	}
+	probes.Wait()
+	if index := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, ErrUnsafeStore) }); index >= 0 {
+		return errs[index]
+	}
+	return cmp.Or(errs...)
 }
 
 // writeFunc makes one attempt at a conditional write of data.
@@ -146,7 +179,7 @@ func expectPreconditionFailure(ctx context.Context, condition string, write writ
 func checkContent(ctx context.Context, store Store, key string, expected []byte) error {
 	stored, _, err := Read(ctx, store, key)
 	if errors.Is(err, ErrNotFound) || err == nil && !bytes.Equal(stored, expected) {
-		return fmt.Errorf("%w: a GET of %s does not return the last acknowledged PUT", ErrStaleRead, key)
+		return fmt.Errorf("%w of %s", ErrStaleObject, key)
 	}
 	return err
 }

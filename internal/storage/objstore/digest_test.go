@@ -39,7 +39,7 @@ func TestEveryUploadToAnUncheckedStoreCarriesBothDigestsOverTLS(t *testing.T) {
 	paced := PutOptions{Pacer: func(context.Context, int) error { return nil }}
 	_, err = store.Put(t.Context(), "key", []byte("paced"), paced)
 	require.NoError(t, err)
-	_, err = store.createInParts(t.Context(), "key", []byte("part"))
+	_, err = store.createInParts(t.Context(), "key", []byte("part"), nil)
 	require.NoError(t, err)
 	require.Equal(t, []string{"whole", "paced", "part"}, []string{<-uploads, <-uploads, <-uploads})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 
@@ -17,8 +18,10 @@ const (
 	// minPartBytes is S3's minimum for every part but the last.
 	minPartBytes = 5 << 20
 	maxPartCount = 12
-	// Below minMultipartBytes, the two added round trips cost more than the parts gain.
+	// Below minMultipartBytes, the three added round trips cost more than the parts gain.
 	minMultipartBytes = 16 << 20
+	// overtakenUploadCount trials find a store that assigns each upload to one of two pools at random.
+	overtakenUploadCount = 12
 )
 
 // multipartSupport records whether the store enforces If-None-Match when it completes a multipart upload.
@@ -40,25 +43,51 @@ func (s *S3) canUseMultipart(ctx context.Context) bool {
 }
 
 // probeMultipart reports whether exactly one of several concurrent multipart uploads creates an absent key,
-// and a later one fails.
+// a later one fails, and so does one that a PUT has overtaken, as the fence of a takeover does.
 func (s *S3) probeMultipart(ctx context.Context) (isEnforced bool, err error) {
 	err = RunProbe(ctx, s, func(ctx context.Context, key string) error {
 		const condition = "If-None-Match: * in a multipart upload"
-		create := func(data []byte) (string, error) { return s.createInParts(ctx, key, data) }
+		create := func(data []byte) (string, error) { return s.createInParts(ctx, key, data, nil) }
 		if _, err := raceWrites(ctx, s, key, condition, create); err != nil {
 			return err
 		}
 		return expectPreconditionFailure(ctx, condition, create)
 	})
+	if err == nil {
+		err = runConcurrentProbes(ctx, s, overtakenUploadCount, s.probeOvertakenUpload)
+	}
 	if errors.Is(err, ErrConditionIgnored) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
+func (s *S3) probeOvertakenUpload(ctx context.Context, key string) error {
+	overtake := func() error { return Create(ctx, s, key, []byte("fence"), nil) }
+	return expectPreconditionFailure(ctx, "If-None-Match: * in a multipart upload that began before the key's PUT",
+		func(data []byte) (string, error) { return s.createInParts(ctx, key, data, overtake) })
+}
+
+// checkAbsent precedes the completion of an upload, because the store may have changed since its probe: after the
+// addition of a pool, MinIO evaluates the condition only in the upload's pool.
+func (s *S3) checkAbsent(ctx context.Context, key string) error {
+	switch _, err := s.GetRange(ctx, key, 0, make([]byte, 1)); {
+	case err == nil:
+		return fmt.Errorf("complete the upload of %s: %w", key, ErrPreconditionFailed)
+	case !errors.Is(err, ErrNotFound):
+		return err
+	}
+	return nil
+}
+
 // createInParts is a PUT with If-None-Match whose bytes use several connections. The object appears, and
-// the condition is evaluated, only in the last request.
-func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag string, err error) {
+// the condition is evaluated, only in the last request. beforeCompletion may be nil.
+func (s *S3) createInParts(
+	ctx context.Context,
+	key string,
+	data []byte,
+	beforeCompletion func() error,
+) (etag string, err error) {
 	upload, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: s.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
 	})
@@ -92,7 +121,10 @@ func (s *S3) createInParts(ctx context.Context, key string, data []byte) (etag s
 			return s.finishRequest(http.MethodPut, key, err)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); err == nil && beforeCompletion != nil {
+		err = beforeCompletion()
+	}
+	if err != nil {
 		return "", err
 	}
 	output, err := s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{

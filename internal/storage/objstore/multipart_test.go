@@ -21,9 +21,9 @@ func TestMultipartCreateAndASmallPutHaveOneWinner(t *testing.T) {
 	require.NoError(t, err)
 	ctx, parallel := t.Context(), objstore.PutOptions{Parallel: true}
 	large := bytes.Repeat([]byte("1234567"), 2_500_000)
-	// A PUT uses parts once the probe has finished, and then makes 5 requests.
+	// A PUT uses parts once the probe has finished, and then makes 6 requests.
 	var duration time.Duration
-	for attempt, requestCount := 0, uint64(0); requestCount != 5 || attempt < 3; attempt++ {
+	for attempt, requestCount := 0, uint64(0); requestCount != 6 || attempt < 3; attempt++ {
 		require.Less(t, attempt, 50)
 		before, _ := store.GetRequestCounts()
 		startTime := time.Now()

@@ -48,7 +48,7 @@ func TestOnlyTheLastPartOfAnUploadIsSmaller(t *testing.T) {
 		response.Header().Set("ETag", "part")
 		fmt.Fprint(response, "<Result><UploadId>1</UploadId><ETag>object</ETag></Result>")
 	})
-	_, err := store.createInParts(t.Context(), "key", make([]byte, 3*minPartBytes+2))
+	_, err := store.createInParts(t.Context(), "key", make([]byte, 3*minPartBytes+2), nil)
 	require.NoError(t, err)
 	require.Equal(t, append(slices.Repeat([]int64{minPartBytes + 1}, 2), minPartBytes), partSizes)
 }

@@ -58,7 +58,7 @@ func TestMultipartUploadNeedsTheResultOfEachRequest(t *testing.T) {
 					fmt.Fprint(response, "<Result><ETag>object</ETag></Result>")
 				}
 			})
-			etag, err := store.createInParts(t.Context(), "key", []byte("data"))
+			etag, err := store.createInParts(t.Context(), "key", []byte("data"), nil)
 			if failingStep > stepCount {
 				require.NoError(t, err)
 				require.Equal(t, "object", etag)

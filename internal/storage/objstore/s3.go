@@ -241,7 +241,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
 	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes &&
 		s.canUseMultipart(ctx) {
-		return s.createInParts(ctx, key, data)
+		return s.createInParts(ctx, key, data, func() error { return s.checkAbsent(ctx, key) })
 	}
 	sums := s.computeDigests(data)
 	output, err := s.putObject(ctx, key, data, sums, options)
