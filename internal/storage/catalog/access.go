@@ -39,10 +39,7 @@ func (c *Catalog) loadAccess(ctx context.Context, known Record) (state accessSta
 	if isOlder(known, state.shadow.record) {
 		known = state.shadow.record
 	}
-	if state.latest, err = c.load(ctx, accessLocation); errors.Is(err, format.ErrCorrupt) {
-		state.latest, err = c.load(ctx, accessLocation)
-	}
-	if err != nil && !IsUnreadable(err) {
+	if state.latest, err = c.load(ctx, accessLocation); err != nil && !IsUnreadable(err) {
 		return state, err
 	}
 	switch state.damage = findDamage(accessLocation, state.latest.record, err, known); {
