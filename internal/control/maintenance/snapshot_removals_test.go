@@ -25,8 +25,13 @@ func newTTLChange(ttlSeconds int64) *seguepb.SchemaChange {
 	return &seguepb.SchemaChange{Change: &seguepb.SchemaChange_TtlSeconds{TtlSeconds: ttlSeconds}}
 }
 
-// removeRows applies change as the catalog's editor does.
+// removeRows applies a deferrable change as the catalog's editor does.
 func (c *testCluster) removeRows(ctx context.Context, change *seguepb.SchemaChange) error {
+	releaseDeferrable, err := c.mirror.BeginDeferrableRemoval(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer releaseDeferrable()
 	release, err := c.mirror.BeginRowRemoval(ctx, 1)
 	if err != nil {
 		return err

@@ -176,3 +176,21 @@ func TestRemovalsWaitForASnapshotAndOtherChangesDoNot(t *testing.T) {
 		c.requireAttempt(codes.OK, c.newSchemaCall(items, partitionDrop))
 	})
 }
+
+func TestLongerTTLNeverWaitsForTheFlushOfASnapshot(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, items uint64) {
+		c.setTTL(items, time.Hour)
+		resume, err := c.getTerm().mirror.SuspendDeferrableRemovals(c.ctx, items)
+		require.NoError(c, err)
+		defer resume()
+		sendChange := func(change *seguepb.SchemaChange) codes.Code {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+			defer cancel()
+			return c.newSchemaCall(items, change)(ctx)
+		}
+		require.Equal(c, codes.DeadlineExceeded, sendChange(partitionDrop))
+		require.Equal(c, codes.DeadlineExceeded, sendChange(newTTLChange(time.Minute)))
+		require.Equal(c, codes.OK, sendChange(newTTLChange(2*time.Hour)))
+		require.Equal(c, codes.OK, sendChange(newTTLChange(0)))
+	})
+}

@@ -23,9 +23,9 @@ import (
 //
 // A collection's record and manifests are written first, and the directory entry last.
 type Mirror struct {
-	lossMarks    lossMarkState
-	lastHolders  lastHolders
-	removalLocks removalLocks
+	lossMarks                            lossMarkState
+	lastHolders                          lastHolders
+	removalLocks, deferrableRemovalLocks removalLocks
 
 	catalog    *Catalog
 	epoch      uint64

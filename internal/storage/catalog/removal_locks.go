@@ -94,3 +94,14 @@ func (m *Mirror) SuspendRowRemovals(ctx context.Context, collectionID uint64) (r
 	}
 	return resume, nil
 }
+
+// BeginDeferrableRemoval precedes BeginRowRemoval for a change whose delay costs no row, unlike that of a longer TTL. It
+// waits for SuspendDeferrableRemovals.
+func (m *Mirror) BeginDeferrableRemoval(ctx context.Context, collectionID uint64) (release func(), err error) {
+	return m.deferrableRemovalLocks.waitForLock(ctx, collectionID, 1)
+}
+
+// SuspendDeferrableRemovals precedes SuspendRowRemovals, and may last as long as a flush.
+func (m *Mirror) SuspendDeferrableRemovals(ctx context.Context, collectionID uint64) (resume func(), err error) {
+	return m.deferrableRemovalLocks.waitForLock(ctx, collectionID, exclusiveWeight)
+}
