@@ -82,6 +82,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Copies of small chunks instead of a second PUT in sequence](log/chunk-copies.md)
 - [A successor asks a writing predecessor to stop](log/stop-requests.md)
 - [A key queue times out its head](log/key-queue-heads.md)
+- [A model test crosses each call with each change of the catalog](log/change-order-model.md)
 - [Stores that differ from S3](log/store-differences.md)
 - [What proves a success of the store](log/store-verification.md)
 - [Batching the writes of a busy log](log/write-batching.md)
