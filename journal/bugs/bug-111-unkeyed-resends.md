@@ -156,3 +156,10 @@ So this is the refusal that BUG-707 accepts. A PING before the trailers would re
 The relay forwards frame by frame again. Its test demanded what no server can give, and became two: clients that close at once on a path without it, and clients behind it that make one more call.
 
 **Remains.** REST, and balancers that terminate HTTP/2. A second resend of equal content on a connection that has had its refusal, which equals the application's repetition.
+
+## The marked resends of Go and Node
+
+Behind a balancer that terminates HTTP/2, their lookups now [ignore delivery notices](../protocol/refused-resends.md#balancers-that-terminate-http2). `TestResendAfterACatalogChangeIsNeitherAppliedAgainNorRefused` fails without that.
+A resend on an overlapping connection is [BUG-2803](bug-2803-overtaken-first-attempt.md).
+
+**Remains.** REST, and behind such a balancer pymilvus, Java and Node's inserts with automatic keys.

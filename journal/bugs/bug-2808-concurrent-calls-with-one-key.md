@@ -1,0 +1,22 @@
+# BUG-2808: two concurrent calls with one key and different rows both applied
+
+**Finder.** A review (by a model) of the documented limits.
+
+**Symptom.** Each call looked for the key's marker before the other had logged it. If they shared a row, the later one replaced it.
+
+**Cause.** The lookup and the append are two steps.
+
+**Fix.** Partly fixed. A call that conflicts looks for the key again after its new token, so of two inserts or upserts that share a row, one is refused. The first version read only the latest marker, which is the conflicting attempt's own; it now also reads the oldest.
+
+**Remains.** Calls that share no row, which both succeed and are both stored. A partial upsert whose competitor is logged between its lookup and its token.
+
+| Rejected, without an implementation | Why |
+| --- | --- |
+| The marker's check inside the append | Two small writes usually go to different logs, so no owner sees both. A batch also has no header that could mark a key's marker as exclusive. |
+| A claim of the key in one log | It adds two sequential calls to each keyed write. A claim also needs a withdrawal, since an SDK builds a refused call again under its key, and a lost withdrawal would refuse that valid call. |
+
+The other limits of resends are unchanged: the window of 5 minutes, the loss of both archives, a lossy repair and an early purge.
+
+**Test.** `TestConcurrentCallsWithOneKeyDoNotBothWriteARow`.
+
+**Cost.** Lookups after each conflict of a keyed write.
