@@ -243,3 +243,5 @@ func TestInsertWithAnEmptyKeyColumnGetsAutomaticKeys(t *testing.T) {
 		assert.Equal(t, hasAutomaticKeys, backend.countRows(1) == 1)
 	}
 }
+
+func (*lookupResultBackend) GetRouting() *seguepb.Routing { return nil }
