@@ -6,8 +6,10 @@
 
 **Cause.** `UseDatabase` calls `Connect` again. A restored bucket repeats revisions.
 
-**Fix.** A `Connect` with an identifier inherits its revision. The identifier also has up to 16 bits of a hash of the cluster's ID and its etcd's, since a restore needs an empty etcd; with another hash, it has no revision. A leading zero in the revision marks the new form, which 0.6.0 reads as before. Its own identifiers stay valid.
+**Fix.** A `Connect` with an identifier inherits its revision. The identifier also has up to 16 bits of a hash of the new object `bucket-names/~origin`, which the procedure for a restore deletes; with another hash, it has no revision. A leading zero in the revision marks the new form, which 0.6.0 reads as before. Its own identifiers stay valid.
 
-**Test.** `TestRevisionOfAGoClientRisesNeitherByUseDatabaseNorByARestore`. Neither case was reproduced with the SDK.
+**Failed attempt.** The hash first covered the ID of etcd, which needs no new object. An independent tester (a model) showed that a mere replacement of etcd then refused the omissions of every running client.
 
-**Cost.** After `UseDatabase`, or after a replacement of etcd, an intended omission of an added field can need a new client. A restore goes unnoticed once in 65,536, or once in 128 after a repair of the directory.
+**Test.** `TestBucketOriginChangesOnlyAfterItsDeletion` and `TestRevisionOfAGoClientRisesNeitherByUseDatabaseNorByARestore`. Neither case was reproduced with the SDK.
+
+**Cost.** After `UseDatabase`, or after a move of the bucket, an intended omission of an added field can need a new client. A restore goes unnoticed once in 65,536, or once in 128 after a repair of the directory.

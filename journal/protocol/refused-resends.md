@@ -37,7 +37,9 @@ Such a balancer answers the PING, and so causes the delivery notice of a respons
 | In a former target, Node's notice is ignored only for a marker with the requested name. | Always | The same application |
 | A marked call of Go is exempt if this connection has refused each earlier attempt. | No exemption | Under overload, the retry of a periodic delete would match the previous one, and fail. |
 
-**Cost.** After a broken connection, a Go write that equals any write of the last 5 to 10 minutes succeeds only if it is in effect.
+**Cost.** After a broken connection, a Go write that equals any write of the last 5 to 10 minutes succeeds only if it is in effect. An independent tester (a model) stopped one proxy behind an Envoy without
+health checks, which refused first attempts itself: 10 of 20 upserts that alternate between two values got an unknown outcome, against none on 0.6.0. The proxy receives the same resend if the first attempt was applied,
+since each attempt has a new timestamp, so the refusal stays. A key avoids it.
 
 **Remains.** pymilvus, Java, REST, and Node's inserts with automatic keys, of which two in one millisecond are equal. The exemption of Go is wrong if a client abandons a refused call, and the balancer then
 sends the first attempt of an equal call on another connection, loses its response, and sends the resend on this one.

@@ -7,10 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/segue-db/segue/api/seguepb"
 )
 
 // The Go SDK calls Connect before it caches any schema, and sends the resulting identifier with each call. That
@@ -28,11 +24,6 @@ const (
 	// connectRefreshTimeout bounds the wait of Connect for current names.
 	connectRefreshTimeout = 2 * time.Second
 )
-
-// hashOrigin identifies a bucket's cluster and its etcd, which a restore replaces.
-func hashOrigin(cluster *seguepb.ClusterRecord) uint64 {
-	return xxhash.Sum64String(cluster.GetClusterId() + ":" + cluster.GetEtcdId())
-}
 
 // encodeOrigin returns the hash at its position within the lowest bitCount bits of an identifier, and the number of random
 // bits below it.
@@ -73,7 +64,7 @@ func (s *Server) getConnectRevision(ctx context.Context) uint64 {
 	if !isGoSDKCall(ctx) {
 		return 0
 	}
-	return parseConnectRevision(getHeader(ctx, "identifier"), hashOrigin(s.backend.GetClusterRecord()))
+	return parseConnectRevision(getHeader(ctx, "identifier"), s.backend.GetOriginHash())
 }
 
 // isGoSDKCall is false for other programs that use grpc-go, which send neither header.
@@ -92,7 +83,7 @@ func (s *Server) issueGoIdentifier(ctx context.Context) int64 {
 		// UseDatabase connects again, and a request that was built before it can get the new identifier.
 		revision = min(revision, s.getConnectRevision(ctx))
 	}
-	return newGoIdentifier(revision, hashOrigin(s.backend.GetClusterRecord()))
+	return newGoIdentifier(revision, s.backend.GetOriginHash())
 }
 
 // requireNamesOfConnect precedes a description. During a change of names, the proxy that has answered the client's

@@ -38,25 +38,23 @@ func TestGoIdentifierFromBeforeTheOriginKeepsItsRevision(t *testing.T) {
 	require.EqualValues(t, 5, parseConnectRevision(fmt.Sprint(revisionFlag|3<<56|5<<53|12345), 6))
 }
 
-func (*memoryBackend) GetClusterRecord() *seguepb.ClusterRecord { return nil }
+func (*memoryBackend) GetOriginHash() uint64 { return 0 }
 
-// restoredBackend has a directory revision and an etcd that a test changes.
+// restoredBackend has a directory revision and an origin that a test changes.
 type restoredBackend struct {
 	*memoryBackend
-	revision uint64
-	etcdID   string
+	revision   uint64
+	originHash uint64
 }
 
 func (b *restoredBackend) GetRouting() *seguepb.Routing {
 	return &seguepb.Routing{DirectoryRevision: b.revision}
 }
 
-func (b *restoredBackend) GetClusterRecord() *seguepb.ClusterRecord {
-	return &seguepb.ClusterRecord{EtcdId: b.etcdID}
-}
+func (b *restoredBackend) GetOriginHash() uint64 { return b.originHash }
 
 func TestRevisionOfAGoClientRisesNeitherByUseDatabaseNorByARestore(t *testing.T) {
-	backend := &restoredBackend{&memoryBackend{}, 10, "first"}
+	backend := &restoredBackend{&memoryBackend{}, 10, 1}
 	server, ctx := NewServer(backend), addHeaders(t, "user-agent=grpc-go client-request-unixmsec=1")
 	for range 2 {
 		response, err := server.Connect(ctx, &milvuspb.ConnectRequest{})
@@ -65,6 +63,6 @@ func TestRevisionOfAGoClientRisesNeitherByUseDatabaseNorByARestore(t *testing.T)
 		require.EqualValues(t, 10, server.getConnectRevision(ctx))
 		backend.revision++
 	}
-	backend.etcdID = "second"
+	backend.originHash++
 	require.Zero(t, server.getConnectRevision(ctx))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -26,7 +25,6 @@ func TestDescriptionIsAsNewAsTheConnectOfAGoClientOnAnotherProxy(t *testing.T) {
 	}
 	routes := lagging.source.router
 	resolver := &nameResolver{router: routes, logs: laggingNameSource{lagging.source}, retryTimeout: time.Second}
-	resolver.getCluster = func() *seguepb.ClusterRecord { return nil }
 	server := milvusapi.NewServer(backend{router: routes, nameResolver: resolver})
 	headers := metadata.Pairs("user-agent", "grpc-go", "client-request-unixmsec", "1")
 	describeAlias := func() (*milvuspb.DescribeCollectionResponse, error) {

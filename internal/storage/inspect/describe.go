@@ -199,7 +199,7 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(key, catalog.MarkersPrefix) {
+	if strings.HasPrefix(key, catalog.MarkersPrefix) || key == catalog.BucketOriginKey {
 		description := newDescription(data)
 		description.Kind, description.Content = "marker", string(data)
 		return description, nil
