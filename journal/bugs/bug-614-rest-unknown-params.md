@@ -11,4 +11,5 @@
 
 **Cost.** A label must be in `properties`. No attempt failed.
 
-**Remains.** In a search, `searchParams.topk` overrides `limit`, and a `params` inside `params` is skipped.
+**Searches.** `searchParams.topk` overrode `limit`, and `anns_field` overrode `annsField`, because the server uses the last pair. A value that differs is now refused
+(`TestSearchParameterDoesNotOverrideAMemberOfTheRequest`). A nested `params` was already applied.

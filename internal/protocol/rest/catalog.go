@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 type collectionParameters struct{ CollectionName string }
@@ -295,9 +296,10 @@ func (c *call) alterAlias(ctx context.Context, parameters *aliasParameters) (mem
 func (c *call) dropAlias(ctx context.Context, parameters *aliasParameters) (memberWriter, error) {
 	if parameters.CollectionName != "" {
 		target, err := c.server.DescribeAlias(ctx, &milvuspb.DescribeAliasRequest{Alias: parameters.AliasName})
-		if err == nil && target.GetCollection() != parameters.CollectionName {
+		name := catalog.QualifyName(catalog.ParseDatabaseName(target.GetDbName()), target.GetCollection())
+		if err == nil && name != parameters.CollectionName {
 			err = newInvalidError("alias %q names %q, but collectionName is %.255q",
-				parameters.AliasName, target.GetCollection(), parameters.CollectionName)
+				parameters.AliasName, name, parameters.CollectionName)
 		}
 		if err != nil && !errors.Is(err, milvusapi.ErrAliasNotFound) {
 			return nil, err

@@ -129,6 +129,27 @@ func TestAliasOfAnotherCollectionIsNotDropped(t *testing.T) {
 	require.Contains(t, f.sendText("aliases/drop", `{"aliasName":"c","collectionName":"green"}`), `"code":0`)
 }
 
+// shopBackend has the database shop, and its collection under any name.
+type shopBackend struct{ changingBackend }
+
+func (*shopBackend) GetRouting() *seguepb.Routing {
+	return &seguepb.Routing{Databases: map[string]*seguepb.Database{"shop": {}}}
+}
+
+func (*shopBackend) FindCollection(_ context.Context, name string) (*milvusapi.Collection, error) {
+	return &milvusapi.Collection{Name: "shop.green", Database: "shop", Alias: name}, nil
+}
+
+func TestAliasInADatabaseIsDroppedWithTheNameOfItsCollection(t *testing.T) {
+	f := fixture{handler: NewHandler(milvusapi.NewServer(&shopBackend{}), milvusapi.NewMemoryBudget(1<<20), nil)}
+	require.Contains(t, f.sendText("aliases/drop", `{"dbName":"shop","aliasName":"c","collectionName":"blue"}`), "1100")
+	require.Contains(
+		t,
+		f.sendText("aliases/drop", `{"dbName":"shop","aliasName":"c","collectionName":"green"}`),
+		`"code":0`,
+	)
+}
+
 func (*changingBackend) SetAlias(context.Context, *seguepb.SetAliasRequest) error { return nil }
 
 func TestCallWithAnEffectDoesNotReturnCode1100(t *testing.T) {

@@ -173,17 +173,26 @@ func (c *call) buildSearchRequest(parameters *vectorSearchParameters, data []byt
 	otherPairs := slices.DeleteFunc(parameters.SearchParams.listPairs(), func(pair *commonpb.KeyValuePair) bool {
 		return pair.Key == "metricType" || pair.Key == "roundDecimal" || pair.Key == "ignoreGrowing"
 	})
+	otherPairs = append(parameters.Params.listPairs(), otherPairs...)
+	// The server uses the last pair with one of these keys.
+	for _, pair := range otherPairs {
+		switch {
+		case pair.Key == "topk" && pair.Value != parameters.formatLimit():
+			return nil, newInvalidError("the search parameter topk is %.64s, but limit is %s; pass only limit",
+				pair.Value, parameters.formatLimit())
+		case pair.Key == "anns_field" && parameters.AnnsField != "" && pair.Value != parameters.AnnsField:
+			return nil, newInvalidError("the search parameter anns_field is %.255q, but annsField is %.255q",
+				pair.Value, parameters.AnnsField)
+		}
+	}
 	request.SearchParams = slices.Concat([]*commonpb.KeyValuePair{
-		newPair(
-			"topk",
-			parameters.formatLimit(),
-		),
+		newPair("topk", parameters.formatLimit()),
 		newPair("offset", strconv.Itoa(parameters.Offset)),
 		newPair("anns_field", parameters.AnnsField),
 		newPair("metric_type", formatValue(parameters.SearchParams["metricType"])),
 		newPair("round_decimal", formatValue(parameters.SearchParams["roundDecimal"])),
 		newPair("ignore_growing", formatValue(parameters.SearchParams["ignoreGrowing"])),
-	}, parameters.Params.listPairs(), otherPairs, parameters.listGroupingPairs())
+	}, otherPairs, parameters.listGroupingPairs())
 	return request, nil
 }
 

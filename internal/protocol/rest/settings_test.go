@@ -30,3 +30,17 @@ func TestTheScoreHidesNoValue(t *testing.T) {
 	assert.Contains(t, search("distance"), "would hide the field")
 	assert.Contains(t, search("color"), `"code":0`)
 }
+
+func TestSearchParameterDoesNotOverrideAMemberOfTheRequest(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	f.sendText("entities/insert", `{"collectionName":"c","data":[{"id":1,"vector":[1,2]}]}`)
+	for members, expected := range map[string]string{
+		`"searchParams":{"topk":7}`: "topk is 7, but limit is 3",
+		`"params":{"topk":7}`:       "topk is 7, but limit is 3",
+		`"annsField":"other","searchParams":{"anns_field":"vector"}`: "but annsField is",
+		`"searchParams":{"topk":3,"metricType":"L2"}`:                `"code":0`,
+	} {
+		search := `{"collectionName":"c","data":[[1,2]],"limit":3,` + members + "}"
+		assert.Contains(t, f.sendText("entities/search", search), expected)
+	}
+}
