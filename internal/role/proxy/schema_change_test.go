@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func TestRefusedHedgeEndsAStrongReadOnlyWithoutItsFirstCall(t *testing.T) {
-	for _, isFirstCallAnswered := range []bool{true, false} {
+	for _, isFirstNodeAlive := range []bool{true, false} {
 		nodes := startNodes(t, 2)
 		collection := makeCollection(nodes)
 		collection.Collection.Shards[0].Log = 1
@@ -24,21 +25,23 @@ func TestRefusedHedgeEndsAStrongReadOnlyWithoutItsFirstCall(t *testing.T) {
 			other := nodes[1-index]
 			node.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
 				if other.requestCount.Load() > 0 {
+					if isFirstNodeAlive {
+						r.router.nodes.getNode(other.address).keepaliveTime.Store(int64(readClock() + time.Hour))
+					}
 					return refuse(response)
 				}
 				r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{changed}}, 1)
-				// A second hedge shows that the read has processed the refusal of the first.
-				for other.requestCount.Load() < 2 && t.Context().Err() == nil {
-					time.Sleep(time.Millisecond)
+				if !isFirstNodeAlive {
+					return nil
 				}
-				if !isFirstCallAnswered {
-					return refuse(response)
+				for testutil.ToFloat64(r.metrics.readRetries) == 0 && t.Context().Err() == nil {
+					time.Sleep(time.Millisecond)
 				}
 				return response
 			})
 		}
 		rowCount, err := r.Count(t.Context(), collection, milvusapi.ReadOptions{Strong: true})
-		if isFirstCallAnswered {
+		if isFirstNodeAlive {
 			require.NoError(t, err)
 			require.EqualValues(t, testRowCount, rowCount)
 		} else {
