@@ -958,10 +958,11 @@ type ReplicaReport struct {
 	// The replica had caught up with the log, and now applies records more slowly than they are written.
 	Lagging bool `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// Moving averages of the small reads per second, and of their execution time per second by the wall clock.
-	ReadRate      float32 `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
-	ReadCores     float32 `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadRate          float32            `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	ReadCores         float32            `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
+	RunningIterations *RunningIterations `protobuf:"bytes,30,opt,name=running_iterations,json=runningIterations,proto3" json:"running_iterations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1078,6 +1079,121 @@ func (x *ReplicaReport) GetReadCores() float32 {
 	return 0
 }
 
+func (x *ReplicaReport) GetRunningIterations() *RunningIterations {
+	if x != nil {
+		return x.RunningIterations
+	}
+	return nil
+}
+
+// The views of a replica that running search iterators need, and that its current rows cannot replace.
+type RunningIterations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest first.
+	Views []*RetainedView `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	// views omits the newest ones.
+	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunningIterations) Reset() {
+	*x = RunningIterations{}
+	mi := &file_seguepb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunningIterations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunningIterations) ProtoMessage() {}
+
+func (x *RunningIterations) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunningIterations.ProtoReflect.Descriptor instead.
+func (*RunningIterations) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RunningIterations) GetViews() []*RetainedView {
+	if x != nil {
+		return x.Views
+	}
+	return nil
+}
+
+func (x *RunningIterations) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+type RetainedView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal on the replicas that have the same rows for the same iterator.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	AgeMs         uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedView) Reset() {
+	*x = RetainedView{}
+	mi := &file_seguepb_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedView) ProtoMessage() {}
+
+func (x *RetainedView) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedView.ProtoReflect.Descriptor instead.
+func (*RetainedView) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetainedView) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RetainedView) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type NodeDirective struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1118,7 +1234,7 @@ type NodeDirective struct {
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1246,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1259,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1287,7 +1403,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1415,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1428,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1380,7 +1496,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1508,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1521,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1430,7 +1546,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1558,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1571,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1509,7 +1625,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1637,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1650,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -1605,7 +1721,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1733,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1746,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -1715,7 +1831,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1843,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1856,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -1767,7 +1883,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1895,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1908,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -1817,7 +1933,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1945,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1958,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 type CreateCollectionRequest struct {
@@ -1860,7 +1976,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1988,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2001,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -1949,7 +2065,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2077,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2090,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2028,7 +2144,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2156,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2169,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2078,7 +2194,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2206,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2219,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2146,7 +2262,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2274,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2287,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2212,7 +2328,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2340,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2353,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2257,7 +2373,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2385,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2398,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2300,7 +2416,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2428,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2441,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 type CollectionRequest struct {
@@ -2337,7 +2453,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2465,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2478,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2385,7 +2501,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2513,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2526,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2456,7 +2572,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2584,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2597,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2558,7 +2674,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2686,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2699,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2632,7 +2748,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2760,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2773,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2682,7 +2798,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2810,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2823,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -2751,7 +2867,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2879,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2892,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2813,7 +2929,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2941,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2954,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2966,7 +3082,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"callCounts\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\x99\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xe2\x04\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -2981,10 +3097,17 @@ const file_seguepb_control_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x12\x1b\n" +
 	"\tread_rate\x18\x14 \x01(\x02R\breadRate\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x15 \x01(\x02R\treadCores\x1a@\n" +
+	"read_cores\x18\x15 \x01(\x02R\treadCores\x12G\n" +
+	"\x12running_iterations\x18\x1e \x01(\v2\x18.segue.RunningIterationsR\x11runningIterations\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"a\n" +
+	"\x11RunningIterations\x12)\n" +
+	"\x05views\x18\x01 \x03(\v2\x13.segue.RetainedViewR\x05views\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"5\n" +
+	"\fRetainedView\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xf9\x05\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -3212,7 +3335,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3225,146 +3348,150 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*NodeReport)(nil),              // 8: segue.NodeReport
 	(*RequestCounts)(nil),           // 9: segue.RequestCounts
 	(*ReplicaReport)(nil),           // 10: segue.ReplicaReport
-	(*NodeDirective)(nil),           // 11: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 12: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 13: segue.FilterUses
-	(*FilterUse)(nil),               // 14: segue.FilterUse
-	(*Routing)(nil),                 // 15: segue.Routing
-	(*CollectionRoute)(nil),         // 16: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 17: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 18: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 19: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 20: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 21: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 22: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 23: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 24: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 25: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 26: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 27: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 28: segue.CollectionRequest
-	(*CollectionState)(nil),         // 29: segue.CollectionState
-	(*Assignment)(nil),              // 30: segue.Assignment
-	(*BucketProgress)(nil),          // 31: segue.BucketProgress
-	(*GraceTimes)(nil),              // 32: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 33: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 34: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 35: segue.DrainRecord
-	nil,                             // 36: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 37: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 38: segue.NodeReport.FilterUsesEntry
-	nil,                             // 39: segue.RequestCounts.CallCountsEntry
-	nil,                             // 40: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 41: segue.Routing.AliasesEntry
-	nil,                             // 42: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 43: segue.Routing.DatabasesEntry
-	nil,                             // 44: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 45: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 46: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 47: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 48: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 49: segue.GraceTimes.CollectionsEntry
-	nil,                             // 50: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 51: segue.LogReport
-	(*RecallAudit)(nil),             // 52: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 53: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 54: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 55: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 56: segue.CollectionRecord
-	(*Manifest)(nil),                // 57: segue.Manifest
-	(*PathStep)(nil),                // 58: segue.PathStep
-	(*Schema)(nil),                  // 59: segue.Schema
-	(*SchemaChange)(nil),            // 60: segue.SchemaChange
-	(*Segment)(nil),                 // 61: segue.Segment
-	(*Shard)(nil),                   // 62: segue.Shard
-	(*Database)(nil),                // 63: segue.Database
-	(Metric)(0),                     // 64: segue.Metric
+	(*RunningIterations)(nil),       // 11: segue.RunningIterations
+	(*RetainedView)(nil),            // 12: segue.RetainedView
+	(*NodeDirective)(nil),           // 13: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 14: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 15: segue.FilterUses
+	(*FilterUse)(nil),               // 16: segue.FilterUse
+	(*Routing)(nil),                 // 17: segue.Routing
+	(*CollectionRoute)(nil),         // 18: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 19: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 20: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 21: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 22: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 23: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 24: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 25: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 26: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 27: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 28: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 29: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 30: segue.CollectionRequest
+	(*CollectionState)(nil),         // 31: segue.CollectionState
+	(*Assignment)(nil),              // 32: segue.Assignment
+	(*BucketProgress)(nil),          // 33: segue.BucketProgress
+	(*GraceTimes)(nil),              // 34: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 35: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 36: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 37: segue.DrainRecord
+	nil,                             // 38: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 39: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 40: segue.NodeReport.FilterUsesEntry
+	nil,                             // 41: segue.RequestCounts.CallCountsEntry
+	nil,                             // 42: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 43: segue.Routing.AliasesEntry
+	nil,                             // 44: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 45: segue.Routing.DatabasesEntry
+	nil,                             // 46: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 47: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 48: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 49: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 50: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 51: segue.GraceTimes.CollectionsEntry
+	nil,                             // 52: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 53: segue.LogReport
+	(*RecallAudit)(nil),             // 54: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 55: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 56: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 57: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 58: segue.CollectionRecord
+	(*Manifest)(nil),                // 59: segue.Manifest
+	(*PathStep)(nil),                // 60: segue.PathStep
+	(*Schema)(nil),                  // 61: segue.Schema
+	(*SchemaChange)(nil),            // 62: segue.SchemaChange
+	(*Segment)(nil),                 // 63: segue.Segment
+	(*Shard)(nil),                   // 64: segue.Shard
+	(*Database)(nil),                // 65: segue.Database
+	(Metric)(0),                     // 66: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	4,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
 	5,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	36, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	37, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	38, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	39, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	7,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	10, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	51, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	38, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	34, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	52, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	53, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	53, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	40, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	36, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	54, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	55, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
 	9,  // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	39, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	40, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	54, // 14: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	55, // 15: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	12, // 16: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	15, // 17: segue.NodeDirective.routing:type_name -> segue.Routing
-	53, // 18: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	56, // 19: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	57, // 20: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	13, // 21: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	14, // 22: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 23: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	58, // 24: segue.FilterUse.path:type_name -> segue.PathStep
-	16, // 25: segue.Routing.collections:type_name -> segue.CollectionRoute
-	41, // 26: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	42, // 27: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	43, // 28: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	56, // 29: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	17, // 30: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	59, // 31: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	44, // 32: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	45, // 33: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	46, // 34: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	60, // 35: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 36: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	47, // 37: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	61, // 38: segue.CollectionState.segments:type_name -> segue.Segment
-	34, // 39: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	35, // 40: segue.Assignment.drains:type_name -> segue.DrainRecord
-	48, // 41: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	49, // 42: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	50, // 43: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	62, // 44: segue.ShardAssignment.shard:type_name -> segue.Shard
-	7,  // 45: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	6,  // 46: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	6,  // 47: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	13, // 48: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	9,  // 49: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	63, // 50: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	64, // 51: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	33, // 52: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	8,  // 53: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	18, // 54: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	20, // 55: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	21, // 56: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	22, // 57: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	23, // 58: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	24, // 59: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	26, // 60: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	28, // 61: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	28, // 62: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	28, // 63: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	28, // 64: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	2,  // 65: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	11, // 66: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	19, // 67: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	25, // 68: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	25, // 69: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	25, // 70: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	25, // 71: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	25, // 72: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	27, // 73: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	29, // 74: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	29, // 75: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	29, // 76: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	56, // 77: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	3,  // 78: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	66, // [66:79] is the sub-list for method output_type
-	53, // [53:66] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	41, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	42, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	11, // 14: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
+	12, // 15: segue.RunningIterations.views:type_name -> segue.RetainedView
+	56, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	57, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	14, // 18: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	17, // 19: segue.NodeDirective.routing:type_name -> segue.Routing
+	55, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	58, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	59, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	15, // 23: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	16, // 24: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 25: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	60, // 26: segue.FilterUse.path:type_name -> segue.PathStep
+	18, // 27: segue.Routing.collections:type_name -> segue.CollectionRoute
+	43, // 28: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	44, // 29: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	45, // 30: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	58, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	19, // 32: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	61, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	46, // 34: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	47, // 35: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	48, // 36: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	62, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 38: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	49, // 39: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	63, // 40: segue.CollectionState.segments:type_name -> segue.Segment
+	36, // 41: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	37, // 42: segue.Assignment.drains:type_name -> segue.DrainRecord
+	50, // 43: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	51, // 44: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	52, // 45: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	64, // 46: segue.ShardAssignment.shard:type_name -> segue.Shard
+	7,  // 47: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	6,  // 48: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	6,  // 49: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	15, // 50: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	9,  // 51: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	65, // 52: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	66, // 53: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	35, // 54: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	8,  // 55: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	20, // 56: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	22, // 57: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	23, // 58: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	24, // 59: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	25, // 60: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	26, // 61: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	28, // 62: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	30, // 63: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	30, // 64: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	30, // 65: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	30, // 66: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	2,  // 67: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	13, // 68: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	21, // 69: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	27, // 70: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	27, // 71: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	27, // 72: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	27, // 73: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	27, // 74: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	29, // 75: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	31, // 76: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	31, // 77: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	31, // 78: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	58, // 79: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	3,  // 80: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	68, // [68:81] is the sub-list for method output_type
+	55, // [55:68] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3378,15 +3505,15 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[28].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

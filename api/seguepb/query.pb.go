@@ -184,6 +184,8 @@ type ReadRequest struct {
 	// for each query vector of each one, in order. Of search, only hash_fraction applies, and limit is the mean number
 	// of rows per query vector.
 	SubSearches []*SubSearch `protobuf:"bytes,17,rep,name=sub_searches,json=subSearches,proto3" json:"sub_searches,omitempty"`
+	// Set on each read of a call that needs several from one view. It needs the feature retained_views.
+	ViewPin *ViewPin `protobuf:"bytes,18,opt,name=view_pin,json=viewPin,proto3" json:"view_pin,omitempty"`
 	// Set on a count without a filter.
 	TermStatistics *TermStatisticsRequest `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
 	// The Schema.epoch of the proxy. A replica refuses a higher one than its own, and in a strong read also a lower one.
@@ -334,6 +336,13 @@ func (x *ReadRequest) GetSubSearches() []*SubSearch {
 	return nil
 }
 
+func (x *ReadRequest) GetViewPin() *ViewPin {
+	if x != nil {
+		return x.ViewPin
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetTermStatistics() *TermStatisticsRequest {
 	if x != nil {
 		return x.TermStatistics
@@ -346,6 +355,61 @@ func (x *ReadRequest) GetSchemaEpoch() uint64 {
 		return x.SchemaEpoch
 	}
 	return 0
+}
+
+// A node answers the reads with one ID from the views that answered the first, if it still has them. The response
+// describes those views in iteration_views, and the caller compares the descriptions.
+type ViewPin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The node releases the views after its answer.
+	IsLastRead    bool `protobuf:"varint,2,opt,name=is_last_read,json=isLastRead,proto3" json:"is_last_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewPin) Reset() {
+	*x = ViewPin{}
+	mi := &file_seguepb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewPin) ProtoMessage() {}
+
+func (x *ViewPin) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewPin.ProtoReflect.Descriptor instead.
+func (*ViewPin) Descriptor() ([]byte, []int) {
+	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ViewPin) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ViewPin) GetIsLastRead() bool {
+	if x != nil {
+		return x.IsLastRead
+	}
+	return false
 }
 
 type SubSearch struct {
@@ -362,7 +426,7 @@ type SubSearch struct {
 
 func (x *SubSearch) Reset() {
 	*x = SubSearch{}
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +438,7 @@ func (x *SubSearch) String() string {
 func (*SubSearch) ProtoMessage() {}
 
 func (x *SubSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[2]
+	mi := &file_seguepb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +451,7 @@ func (x *SubSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubSearch.ProtoReflect.Descriptor instead.
 func (*SubSearch) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubSearch) GetSearch() *Search {
@@ -433,7 +497,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +509,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[3]
+	mi := &file_seguepb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +522,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grouping) GetFieldId() uint32 {
@@ -498,14 +562,19 @@ type Iteration struct {
 	Filter *Expression `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The views of the first page, by ascending hash_start. A node that lacks one restores it as far as it still has
 	// its rows.
-	Views         []*IterationView `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
+	Views []*IterationView `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
+	// The iteration has only the rows with a higher write time, or all if this is 0. A node retains it with a view that it
+	// builds, and ignores the later values. It needs the feature retained_views; without it, ReadRequest.filter has the bound.
+	ExpiryBoundUnixMs *int64 `protobuf:"varint,4,opt,name=expiry_bound_unix_ms,json=expiryBoundUnixMs,proto3,oneof" json:"expiry_bound_unix_ms,omitempty"`
+	// The client has had its last page, so the views need not delay a restart. It needs the feature retained_views.
+	IsFinished    bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Iteration) Reset() {
 	*x = Iteration{}
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +586,7 @@ func (x *Iteration) String() string {
 func (*Iteration) ProtoMessage() {}
 
 func (x *Iteration) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[4]
+	mi := &file_seguepb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +599,7 @@ func (x *Iteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Iteration.ProtoReflect.Descriptor instead.
 func (*Iteration) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Iteration) GetId() uint64 {
@@ -554,6 +623,20 @@ func (x *Iteration) GetViews() []*IterationView {
 	return nil
 }
 
+func (x *Iteration) GetExpiryBoundUnixMs() int64 {
+	if x != nil && x.ExpiryBoundUnixMs != nil {
+		return *x.ExpiryBoundUnixMs
+	}
+	return 0
+}
+
+func (x *Iteration) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
 // The state of one shard that a page of an iteration has read.
 type IterationView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -566,14 +649,18 @@ type IterationView struct {
 	// In the response to a first page: the view is not retained, because one with other rows has the same ID and query.
 	IsIdInUse bool `protobuf:"varint,4,opt,name=is_id_in_use,json=isIdInUse,proto3" json:"is_id_in_use,omitempty"`
 	// In a response: the node has built the view for a later page, so it may lack rows of the first page.
-	IsRebuilt     bool `protobuf:"varint,5,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRebuilt bool `protobuf:"varint,5,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
+	// In the response to a request with Iteration.expiry_bound_unix_ms: the bound that the node has applied.
+	ExpiryBoundUnixMs *int64 `protobuf:"varint,6,opt,name=expiry_bound_unix_ms,json=expiryBoundUnixMs,proto3,oneof" json:"expiry_bound_unix_ms,omitempty"`
+	// In the response to a request with a view_pin: the RowRemoval.revision of the view.
+	RemovalRevision uint64 `protobuf:"varint,7,opt,name=removal_revision,json=removalRevision,proto3" json:"removal_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IterationView) Reset() {
 	*x = IterationView{}
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +672,7 @@ func (x *IterationView) String() string {
 func (*IterationView) ProtoMessage() {}
 
 func (x *IterationView) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[5]
+	mi := &file_seguepb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +685,7 @@ func (x *IterationView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IterationView.ProtoReflect.Descriptor instead.
 func (*IterationView) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IterationView) GetHashStart() uint64 {
@@ -634,6 +721,20 @@ func (x *IterationView) GetIsRebuilt() bool {
 		return x.IsRebuilt
 	}
 	return false
+}
+
+func (x *IterationView) GetExpiryBoundUnixMs() int64 {
+	if x != nil && x.ExpiryBoundUnixMs != nil {
+		return *x.ExpiryBoundUnixMs
+	}
+	return 0
+}
+
+func (x *IterationView) GetRemovalRevision() uint64 {
+	if x != nil {
+		return x.RemovalRevision
+	}
+	return 0
 }
 
 type Search struct {
@@ -672,7 +773,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +785,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[6]
+	mi := &file_seguepb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +798,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Search) GetFieldId() uint32 {
@@ -825,7 +926,7 @@ type SparseQuery struct {
 
 func (x *SparseQuery) Reset() {
 	*x = SparseQuery{}
-	mi := &file_seguepb_query_proto_msgTypes[7]
+	mi := &file_seguepb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +938,7 @@ func (x *SparseQuery) String() string {
 func (*SparseQuery) ProtoMessage() {}
 
 func (x *SparseQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[7]
+	mi := &file_seguepb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +951,7 @@ func (x *SparseQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SparseQuery.ProtoReflect.Descriptor instead.
 func (*SparseQuery) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SparseQuery) GetTerms() [][]byte {
@@ -879,7 +980,7 @@ type Bm25Parameters struct {
 
 func (x *Bm25Parameters) Reset() {
 	*x = Bm25Parameters{}
-	mi := &file_seguepb_query_proto_msgTypes[8]
+	mi := &file_seguepb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +992,7 @@ func (x *Bm25Parameters) String() string {
 func (*Bm25Parameters) ProtoMessage() {}
 
 func (x *Bm25Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[8]
+	mi := &file_seguepb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1005,7 @@ func (x *Bm25Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bm25Parameters.ProtoReflect.Descriptor instead.
 func (*Bm25Parameters) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bm25Parameters) GetK1() float32 {
@@ -940,7 +1041,7 @@ type TermStatisticsRequest struct {
 
 func (x *TermStatisticsRequest) Reset() {
 	*x = TermStatisticsRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[9]
+	mi := &file_seguepb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1053,7 @@ func (x *TermStatisticsRequest) String() string {
 func (*TermStatisticsRequest) ProtoMessage() {}
 
 func (x *TermStatisticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[9]
+	mi := &file_seguepb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1066,7 @@ func (x *TermStatisticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStatisticsRequest.ProtoReflect.Descriptor instead.
 func (*TermStatisticsRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermStatisticsRequest) GetFieldId() uint32 {
@@ -1002,7 +1103,7 @@ type TermStatistics struct {
 
 func (x *TermStatistics) Reset() {
 	*x = TermStatistics{}
-	mi := &file_seguepb_query_proto_msgTypes[10]
+	mi := &file_seguepb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1115,7 @@ func (x *TermStatistics) String() string {
 func (*TermStatistics) ProtoMessage() {}
 
 func (x *TermStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[10]
+	mi := &file_seguepb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1128,7 @@ func (x *TermStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStatistics.ProtoReflect.Descriptor instead.
 func (*TermStatistics) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TermStatistics) GetTotalLength() uint64 {
@@ -1067,7 +1168,7 @@ type ReadResponse struct {
 	// For an iteration: the sum of the hashes of the keys and vectors that match Iteration.filter.
 	// It includes each output_fingerprint if feature.HasFullFingerprint is true for Iteration.id.
 	Fingerprint *uint32 `protobuf:"varint,16,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
-	// For an iteration: one entry per shard.
+	// For an iteration or a view_pin: one entry per shard.
 	IterationViews []*IterationView `protobuf:"bytes,17,rep,name=iteration_views,json=iterationViews,proto3" json:"iteration_views,omitempty"`
 	// One per row: an ivf.Hit.Residual, which orders the rows of equal distance. Empty means 0 for each row.
 	DistanceResiduals []float32 `protobuf:"fixed32,14,rep,packed,name=distance_residuals,json=distanceResiduals,proto3" json:"distance_residuals,omitempty"`
@@ -1085,7 +1186,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[11]
+	mi := &file_seguepb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1198,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[11]
+	mi := &file_seguepb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1211,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetRequestId() uint64 {
@@ -1249,7 +1350,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_seguepb_query_proto_msgTypes[12]
+	mi := &file_seguepb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1362,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[12]
+	mi := &file_seguepb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1375,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrefetchRequest) GetFiles() []*FileReference {
@@ -1299,7 +1400,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_seguepb_query_proto_msgTypes[13]
+	mi := &file_seguepb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1412,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_query_proto_msgTypes[13]
+	mi := &file_seguepb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1425,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_query_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_query_proto_rawDescGZIP(), []int{14}
 }
 
 var File_seguepb_query_proto protoreflect.FileDescriptor
@@ -1337,7 +1438,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\x98\x05\n" +
+	" \x01(\x04R\bfeatures\"\xc3\x05\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -1357,9 +1458,14 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x06cancel\x18\r \x01(\bR\x06cancel\x12+\n" +
 	"\x11required_features\x18\x0f \x01(\x04R\x10requiredFeatures\x12.\n" +
 	"\titeration\x18\x10 \x01(\v2\x10.segue.IterationR\titeration\x123\n" +
-	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\x12E\n" +
+	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\x12)\n" +
+	"\bview_pin\x18\x12 \x01(\v2\x0e.segue.ViewPinR\aviewPin\x12E\n" +
 	"\x0fterm_statistics\x18\x1e \x01(\v2\x1c.segue.TermStatisticsRequestR\x0etermStatistics\x12!\n" +
-	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\"\xa0\x01\n" +
+	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\";\n" +
+	"\aViewPin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
+	"\fis_last_read\x18\x02 \x01(\bR\n" +
+	"isLastRead\"\xa0\x01\n" +
 	"\tSubSearch\x12%\n" +
 	"\x06search\x18\x01 \x01(\v2\r.segue.SearchR\x06search\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12\x14\n" +
@@ -1369,11 +1475,15 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12)\n" +
 	"\x06values\x18\x03 \x01(\v2\x11.segue.ColumnDataR\x06values\x12!\n" +
-	"\fvalue_counts\x18\x04 \x03(\rR\vvalueCounts\"r\n" +
+	"\fvalue_counts\x18\x04 \x03(\rR\vvalueCounts\"\xe2\x01\n" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12*\n" +
-	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\"\xc0\x01\n" +
+	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\x124\n" +
+	"\x14expiry_bound_unix_ms\x18\x04 \x01(\x03H\x00R\x11expiryBoundUnixMs\x88\x01\x01\x12\x1f\n" +
+	"\vis_finished\x18\x05 \x01(\bR\n" +
+	"isFinishedB\x17\n" +
+	"\x15_expiry_bound_unix_ms\"\xba\x02\n" +
 	"\rIterationView\x12\x1d\n" +
 	"\n" +
 	"hash_start\x18\x01 \x01(\x04R\thashStart\x12!\n" +
@@ -1381,7 +1491,10 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12output_fingerprint\x18\x03 \x01(\rR\x11outputFingerprint\x12\x1f\n" +
 	"\fis_id_in_use\x18\x04 \x01(\bR\tisIdInUse\x12\x1d\n" +
 	"\n" +
-	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\"\xe7\x04\n" +
+	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\x124\n" +
+	"\x14expiry_bound_unix_ms\x18\x06 \x01(\x03H\x00R\x11expiryBoundUnixMs\x88\x01\x01\x12)\n" +
+	"\x10removal_revision\x18\a \x01(\x04R\x0fremovalRevisionB\x17\n" +
+	"\x15_expiry_bound_unix_ms\"\xe7\x04\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -1468,57 +1581,59 @@ func file_seguepb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_seguepb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_seguepb_query_proto_goTypes = []any{
 	(ReadError)(0),                // 0: segue.ReadError
 	(*ReadHandshake)(nil),         // 1: segue.ReadHandshake
 	(*ReadRequest)(nil),           // 2: segue.ReadRequest
-	(*SubSearch)(nil),             // 3: segue.SubSearch
-	(*Grouping)(nil),              // 4: segue.Grouping
-	(*Iteration)(nil),             // 5: segue.Iteration
-	(*IterationView)(nil),         // 6: segue.IterationView
-	(*Search)(nil),                // 7: segue.Search
-	(*SparseQuery)(nil),           // 8: segue.SparseQuery
-	(*Bm25Parameters)(nil),        // 9: segue.Bm25Parameters
-	(*TermStatisticsRequest)(nil), // 10: segue.TermStatisticsRequest
-	(*TermStatistics)(nil),        // 11: segue.TermStatistics
-	(*ReadResponse)(nil),          // 12: segue.ReadResponse
-	(*PrefetchRequest)(nil),       // 13: segue.PrefetchRequest
-	(*PrefetchResponse)(nil),      // 14: segue.PrefetchResponse
-	(*Expression)(nil),            // 15: segue.Expression
-	(*ColumnData)(nil),            // 16: segue.ColumnData
-	(Metric)(0),                   // 17: segue.Metric
-	(*HashRange)(nil),             // 18: segue.HashRange
-	(*FileReference)(nil),         // 19: segue.FileReference
+	(*ViewPin)(nil),               // 3: segue.ViewPin
+	(*SubSearch)(nil),             // 4: segue.SubSearch
+	(*Grouping)(nil),              // 5: segue.Grouping
+	(*Iteration)(nil),             // 6: segue.Iteration
+	(*IterationView)(nil),         // 7: segue.IterationView
+	(*Search)(nil),                // 8: segue.Search
+	(*SparseQuery)(nil),           // 9: segue.SparseQuery
+	(*Bm25Parameters)(nil),        // 10: segue.Bm25Parameters
+	(*TermStatisticsRequest)(nil), // 11: segue.TermStatisticsRequest
+	(*TermStatistics)(nil),        // 12: segue.TermStatistics
+	(*ReadResponse)(nil),          // 13: segue.ReadResponse
+	(*PrefetchRequest)(nil),       // 14: segue.PrefetchRequest
+	(*PrefetchResponse)(nil),      // 15: segue.PrefetchResponse
+	(*Expression)(nil),            // 16: segue.Expression
+	(*ColumnData)(nil),            // 17: segue.ColumnData
+	(Metric)(0),                   // 18: segue.Metric
+	(*HashRange)(nil),             // 19: segue.HashRange
+	(*FileReference)(nil),         // 20: segue.FileReference
 }
 var file_seguepb_query_proto_depIdxs = []int32{
-	15, // 0: segue.ReadRequest.filter:type_name -> segue.Expression
-	7,  // 1: segue.ReadRequest.search:type_name -> segue.Search
-	5,  // 2: segue.ReadRequest.iteration:type_name -> segue.Iteration
-	3,  // 3: segue.ReadRequest.sub_searches:type_name -> segue.SubSearch
-	10, // 4: segue.ReadRequest.term_statistics:type_name -> segue.TermStatisticsRequest
-	7,  // 5: segue.SubSearch.search:type_name -> segue.Search
-	15, // 6: segue.SubSearch.filter:type_name -> segue.Expression
-	4,  // 7: segue.SubSearch.grouping:type_name -> segue.Grouping
-	16, // 8: segue.Grouping.values:type_name -> segue.ColumnData
-	15, // 9: segue.Iteration.filter:type_name -> segue.Expression
-	6,  // 10: segue.Iteration.views:type_name -> segue.IterationView
-	17, // 11: segue.Search.metric:type_name -> segue.Metric
-	8,  // 12: segue.Search.sparse_queries:type_name -> segue.SparseQuery
-	9,  // 13: segue.Search.bm25:type_name -> segue.Bm25Parameters
-	0,  // 14: segue.ReadResponse.error:type_name -> segue.ReadError
-	18, // 15: segue.ReadResponse.ranges:type_name -> segue.HashRange
-	16, // 16: segue.ReadResponse.columns:type_name -> segue.ColumnData
-	6,  // 17: segue.ReadResponse.iteration_views:type_name -> segue.IterationView
-	11, // 18: segue.ReadResponse.term_statistics:type_name -> segue.TermStatistics
-	19, // 19: segue.PrefetchRequest.files:type_name -> segue.FileReference
-	13, // 20: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
-	14, // 21: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 0: segue.ReadRequest.filter:type_name -> segue.Expression
+	8,  // 1: segue.ReadRequest.search:type_name -> segue.Search
+	6,  // 2: segue.ReadRequest.iteration:type_name -> segue.Iteration
+	4,  // 3: segue.ReadRequest.sub_searches:type_name -> segue.SubSearch
+	3,  // 4: segue.ReadRequest.view_pin:type_name -> segue.ViewPin
+	11, // 5: segue.ReadRequest.term_statistics:type_name -> segue.TermStatisticsRequest
+	8,  // 6: segue.SubSearch.search:type_name -> segue.Search
+	16, // 7: segue.SubSearch.filter:type_name -> segue.Expression
+	5,  // 8: segue.SubSearch.grouping:type_name -> segue.Grouping
+	17, // 9: segue.Grouping.values:type_name -> segue.ColumnData
+	16, // 10: segue.Iteration.filter:type_name -> segue.Expression
+	7,  // 11: segue.Iteration.views:type_name -> segue.IterationView
+	18, // 12: segue.Search.metric:type_name -> segue.Metric
+	9,  // 13: segue.Search.sparse_queries:type_name -> segue.SparseQuery
+	10, // 14: segue.Search.bm25:type_name -> segue.Bm25Parameters
+	0,  // 15: segue.ReadResponse.error:type_name -> segue.ReadError
+	19, // 16: segue.ReadResponse.ranges:type_name -> segue.HashRange
+	17, // 17: segue.ReadResponse.columns:type_name -> segue.ColumnData
+	7,  // 18: segue.ReadResponse.iteration_views:type_name -> segue.IterationView
+	12, // 19: segue.ReadResponse.term_statistics:type_name -> segue.TermStatistics
+	20, // 20: segue.PrefetchRequest.files:type_name -> segue.FileReference
+	14, // 21: segue.Query.Prefetch:input_type -> segue.PrefetchRequest
+	15, // 22: segue.Query.Prefetch:output_type -> segue.PrefetchResponse
+	22, // [22:23] is the sub-list for method output_type
+	21, // [21:22] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_query_proto_init() }
@@ -1529,15 +1644,17 @@ func file_seguepb_query_proto_init() {
 	file_seguepb_schema_proto_init()
 	file_seguepb_catalog_proto_init()
 	file_seguepb_filter_proto_init()
+	file_seguepb_query_proto_msgTypes[5].OneofWrappers = []any{}
 	file_seguepb_query_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_query_proto_msgTypes[11].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_seguepb_query_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_query_proto_rawDesc), len(file_seguepb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,6 +13,9 @@ import (
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
+// nodeActionTimeout covers the 10 minutes for which a search iterator can delay a drain permit.
+const nodeActionTimeout = 11 * time.Minute
+
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
@@ -29,7 +32,7 @@ func newNodeCommand() *cobra.Command {
 		command.AddCommand(
 			setClusterAction(
 				subcommand,
-				time.Minute,
+				nodeActionTimeout,
 				func(ctx context.Context, cluster *localcluster.Cluster, arguments []string) error {
 					return action(cluster, ctx, arguments[0])
 				},

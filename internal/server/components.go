@@ -56,6 +56,14 @@ func (o *options) addComponentFlags(flags *pflag.FlagSet) {
 			"time for the running requests to finish at a stop (default 1m)",
 		)
 	}
+	if o.hasCapability(node.CapabilityQuery) {
+		flags.DurationVar(
+			&o.query.IteratorPause,
+			"iterator-pause",
+			0,
+			"time after a page for which a search iterator delays a restart or a move (default 1m)",
+		)
+	}
 	if o.hasCapability(node.CapabilityCoordinate) {
 		maintenance := &o.coordinator.Maintenance
 		flags.IntVar(
@@ -131,7 +139,7 @@ func (o *options) newComponents(env *node.Env) ([]node.Component, error) {
 			[]string{node.CapabilityFlush, node.CapabilityCompact, node.CapabilityIndex},
 			func() (node.Component, error) { return worker.New(env, worker.Config{}) },
 		},
-		{[]string{node.CapabilityQuery}, func() (node.Component, error) { return query.New(env), nil }},
+		{[]string{node.CapabilityQuery}, func() (node.Component, error) { return query.New(env, o.query), nil }},
 		{[]string{node.CapabilityProxy}, func() (node.Component, error) { return proxy.New(env, o.proxy) }},
 	} {
 		if o.hasCapability(factory.capabilities...) {

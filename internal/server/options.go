@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/role/coordinator"
 	"github.com/segue-db/segue/internal/role/proxy"
+	"github.com/segue-db/segue/internal/role/query"
 )
 
 const maxLogCount = 256
@@ -32,6 +33,7 @@ type options struct {
 	pprofAddress  string
 	security      securityOptions
 	proxy         proxy.Config
+	query         query.Config
 	coordinator   coordinator.Config
 }
 

@@ -43,3 +43,8 @@ replaced rows would stay for 10 minutes after each page, and 1.5 of them per liv
 **A longer token for the Go SDK.** We looked for one that a3fa6a5 still understands. Its `findHandle` passes all text after the prefix to `strconv.ParseUint`, which admits only leading zeros and the
 letter case beside the 64 bits. That cannot hold a sequence for each shard. Issuing the long token only while `Routing.proxy_features` shows no released proxy would still give an iterator other rows,
 instead of an error, if a rollback began between its pages. Neither was built. Once a3fa6a5 could no longer run beside this release, Go got the long token (`TestIteratorOfTheGoSDKSurvivesALostView`).
+
+**Planned operations (0.7.0).** A rolling restart ended Node's iterator after 40 of 2,000 rows. A drain permit and the end of a move now wait for the last copy of a running iterator's view;
+see [retained views](../search/retained-views.md). The tests are `TestPermitWaitsForTheLastViewOfARunningIterator`, `TestSourceOfAMoveStaysForTheLastViewOfARunningIterator` and
+`TestOnlyAViewThatARunningIteratorCannotRebuildIsReported`. An iterator can still expire after two crashes, under memory pressure, beside nodes of 0.6.0, or after a wait of 10 minutes. So can one that
+pauses for over a minute during the restarts, or whose rows first change between the second restart and its next page.

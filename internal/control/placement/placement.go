@@ -67,6 +67,8 @@ type Node struct {
 	Serving, Failed map[ShardKey]bool
 	// Stale holds the loaded replicas that serve again as soon as they have caught up with the log.
 	Stale map[ShardKey]bool
+	// Views has the replicas with running search iterators.
+	Views map[ShardKey]ViewSet
 	// DisconnectedProxyIDs are the proxies that have no connection to the node's replicas.
 	DisconnectedProxyIDs []string
 	// UsedCores is the recent CPU use of the process, which has CoreCount cores.

@@ -319,7 +319,7 @@ func dropTemporaryReplicas(shard *shardPlan) {
 		complete = complete && node.IsAvailable() && !node.DrainRequested && !node.IsLastResort &&
 			node.Serving[shard.Key]
 	}
-	if complete {
+	if complete && !shard.needsTemporaryView() {
 		shard.holders = shard.getPermanentHolders()
 	}
 }

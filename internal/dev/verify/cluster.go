@@ -70,7 +70,8 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	config.ServerFlags = map[string][]string{}
 	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
 	config.ServerFlags[localcluster.RoleCoordinator] = flags
-	config.Environment = append([]string{"GOMAXPROCS=2"}, config.Environment...)
+	// The iterators never pause, and one that a fault has ended would delay each restart by a minute.
+	config.Environment = append([]string{"GOMAXPROCS=2", "SEGUE_ITERATOR_PAUSE=1s"}, config.Environment...)
 	r.addEvent(
 		"seed %d: generation %d, %d logs, coordinator flags %v",
 		r.config.Seed,

@@ -47,6 +47,8 @@ const (
 	OrderedLevels
 	// SparseSearch is sparse vector fields, BM25 functions and TEXT_MATCH.
 	SparseSearch
+	// RetainedViews is the fields ReadRequest.view_pin, Iteration.expiry_bound_unix_ms and Iteration.is_finished.
+	RetainedViews
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -83,6 +85,7 @@ var definitions = []struct {
 	{PartitionedRuns, "partitioned_runs", 0},
 	{OrderedLevels, "ordered_levels", 0},
 	{SparseSearch, "sparse_search", 3},
+	{RetainedViews, "retained_views", 0},
 }
 
 // GetSupported returns the features of this binary.

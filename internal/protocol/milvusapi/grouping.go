@@ -14,13 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
-const (
-	groupFieldKey, groupSizeKey, strictGroupSizeKey = "group_by_field", "group_size", "strict_group_size"
-	// maxGroupingAttempts bounds the repetitions of a search whose groups disappear between its two reads.
-	maxGroupingAttempts = 3
-)
-
-var errGroupChanged = NewError(ErrUnavailable, "writes have removed a group while its rows were searched")
+const groupFieldKey, groupSizeKey, strictGroupSizeKey = "group_by_field", "group_size", "strict_group_size"
 
 // groupingParameters holds the texts of a request, which have no effect without fieldName.
 type groupingParameters struct{ fieldName, size, isStrict string }
@@ -95,71 +89,123 @@ func (s *Server) searchGroups(ctx context.Context, plan *searchPlan) (*milvuspb.
 	}
 	search := plan.search
 	search.Offset, search.Limit = 0, search.Offset+search.Limit
-	result, err := s.searchCompound(ctx, plan, []SearchRequest{search}, groups)
+	return s.searchCompound(ctx, plan, []SearchRequest{search}, groups, nil)
+}
+
+// searchCompound answers plan with the hits of searches, which fusion combines unless it is nil.
+func (s *Server) searchCompound(
+	ctx context.Context, plan *searchPlan, searches []SearchRequest, groups grouping, fusion *ranker,
+) (*milvuspb.SearchResults, error) {
+	request, err := plan.buildCompoundRequest(searches, groups)
 	if err != nil {
 		return nil, err
 	}
-	return plan.encodeRanking(result.Rows, listRankedHits(result), groups)
+	readPage := func(pin *ViewPin, outputFieldIDs []uint32, isLastRead bool) (SearchResult, error) {
+		request.OutputFieldIDs = groups.addOutputField(outputFieldIDs)
+		result, err := s.readCompound(ctx, plan.collection, request, groups, pin, isLastRead)
+		if err != nil {
+			return result, err
+		}
+		return plan.cutRanking(result, groups, fusion), nil
+	}
+	page, err := runPinned(func(pin *ViewPin) (SearchResult, error) {
+		if !groups.needsTwoReads() {
+			pin = nil
+		}
+		return readPage(pin, plan.output.listFieldIDs(), true)
+	})
+	if refusal := err; isAnswerTooLarge(refusal) {
+		// The nodes have returned the whole dynamic field, also for the hits that are not on the page.
+		page, err = runPinned(func(pin *ViewPin) (SearchResult, error) {
+			page, err := readPage(pin, nil, false)
+			if err != nil {
+				return page, err
+			}
+			// Only a pin guarantees that the rows of the keys are those of the hits.
+			if pin.IsIgnored {
+				return page, refusal
+			}
+			rows, err := s.queryKeys(ctx, plan, page.Rows.Keys(), pin)
+			page.Rows = append(rows, page.Rows[1:]...)
+			return page, err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, err := plan.encodeResult(page)
+	if err == nil && groups.field != nil {
+		response.Results.GroupByFieldValue, err = encodeColumn(groups.field, page.Rows.Find(groups.field.GetId()))
+	}
+	return response, err
 }
 
-// searchCompound returns the hits of searches, with the consistency and the output fields of plan.
-func (s *Server) searchCompound(
-	ctx context.Context, plan *searchPlan, searches []SearchRequest, groups grouping,
-) (result SearchResult, err error) {
-	request := CompoundRequest{
-		Strong:         plan.search.Strong,
-		OutputFieldIDs: plan.output.listFieldIDs(),
-		Searches:       searches,
-	}
+// buildCompoundRequest returns the request for searches with the consistency of the plan, and without output fields.
+func (p *searchPlan) buildCompoundRequest(searches []SearchRequest, groups grouping) (CompoundRequest, error) {
+	request := CompoundRequest{Strong: p.search.Strong, Searches: searches}
 	rowCount := 0
 	for index := range searches {
 		search := &searches[index]
 		search.Strong, search.OutputFieldIDs = false, nil
 		if groups.field != nil && (search.MinDistance != nil || search.MaxDistance != nil) {
-			return result, newInvalidError("a search with radius or range_filter cannot have %s", groupFieldKey)
+			return request, newInvalidError("a search with radius or range_filter cannot have %s", groupFieldKey)
 		}
 		if search.Limit*groups.size > maxWindowRows {
-			return result, newInvalidError("(offset + limit) * %s is %d, and the limit is %d",
+			return request, newInvalidError("(offset + limit) * %s is %d, and the limit is %d",
 				groupSizeKey, search.Limit*groups.size, maxWindowRows)
 		}
 		rowCount += search.GetQueryCount() * search.Limit * groups.size
 	}
-	if rowCount > plan.maxRowCount {
-		return result, newInvalidError("the sum of nq * (offset + limit) * %s over the searches is %d, "+
-			"and the limit for these output_fields is %d", groupSizeKey, rowCount, plan.maxRowCount)
+	if rowCount > p.maxRowCount {
+		return request, newInvalidError("the sum of nq * (offset + limit) * %s over the searches is %d, "+
+			"and the limit for these output_fields is %d", groupSizeKey, rowCount, p.maxRowCount)
 	}
-	if groups.field == nil {
-		return s.backend.SearchCompound(ctx, plan.collection, &request)
+	if groups.field != nil {
+		request.Groupings = slices.Repeat([]*seguepb.Grouping{{FieldId: groups.field.GetId(), Size: 1}}, len(searches))
 	}
-	if !groups.field.GetPrimaryKey() && !slices.Contains(request.OutputFieldIDs, groups.field.GetId()) {
-		request.OutputFieldIDs = append(request.OutputFieldIDs, groups.field.GetId())
-	}
-	request.Groupings = slices.Repeat([]*seguepb.Grouping{{FieldId: groups.field.GetId(), Size: 1}}, len(searches))
-	if groups.size == 1 || groups.field.GetPrimaryKey() {
-		return s.backend.SearchCompound(ctx, plan.collection, &request)
-	}
-	return s.searchFullGroups(ctx, plan.collection, request, groups)
+	return request, nil
 }
 
-// searchFullGroups reads twice, because the later rows of a group can be on a node where it is not among the best.
-// The first read selects the groups, and the second one returns every row of the result.
-func (s *Server) searchFullGroups(
-	ctx context.Context, collection *Collection, request CompoundRequest, groups grouping,
+// addOutputField returns fieldIDs with the field of the groups.
+func (g grouping) addOutputField(fieldIDs []uint32) []uint32 {
+	if g.field == nil || g.field.GetPrimaryKey() || slices.Contains(fieldIDs, g.field.GetId()) {
+		return fieldIDs
+	}
+	return append(fieldIDs, g.field.GetId())
+}
+
+// needsTwoReads reports whether a group can have later rows, which may be on a node where it is not among the best.
+func (g grouping) needsTwoReads() bool { return g.size > 1 && !g.field.GetPrimaryKey() }
+
+// readCompound returns the hits of request. With needsTwoReads, the first read selects the groups, the second one
+// returns every row of the result, and pin must be set.
+func (s *Server) readCompound(
+	ctx context.Context,
+	collection *Collection,
+	request CompoundRequest,
+	groups grouping,
+	pin *ViewPin,
+	isLastRead bool,
 ) (SearchResult, error) {
+	for index := range request.Searches {
+		request.Searches[index].Pin = pin
+	}
+	if !groups.needsTwoReads() {
+		return s.backend.SearchCompound(ctx, collection, &request)
+	}
 	selection := request
 	selection.OutputFieldIDs = []uint32{groups.field.GetId()}
-	for range maxGroupingAttempts {
-		winners, err := s.backend.SearchCompound(ctx, collection, &selection)
-		if err != nil {
-			return SearchResult{}, err
-		}
-		request.Groupings = groups.listGroupings(winners, len(request.Searches))
-		result, err := s.backend.SearchCompound(ctx, collection, &request)
-		if err != nil || groups.countGroups(result) == winners.Rows.Len() {
-			return result, err
-		}
+	winners, err := s.backend.SearchCompound(ctx, collection, &selection)
+	if err != nil {
+		return SearchResult{}, err
 	}
-	return SearchResult{}, errGroupChanged
+	request.Groupings, pin.IsLastRead = groups.listGroupings(winners, len(request.Searches)), isLastRead
+	result, err := s.backend.SearchCompound(ctx, collection, &request)
+	if err == nil && groups.countGroups(result) != winners.Rows.Len() {
+		// The pin is ignored, and a write has removed a group.
+		err = ErrViewChanged
+	}
+	return result, err
 }
 
 // listGroupings restricts each of searchCount searches to its groups in winners, which has one hit per group.
@@ -216,6 +262,17 @@ type rankedHit struct {
 	distance float32
 }
 
+func compareRankedHits(keys *column.Column, left, right rankedHit) int {
+	if order := cmp.Compare(left.distance, right.distance); order != 0 {
+		return order
+	}
+	return column.CompareKeys(keys, int(left.row), keys, int(right.row))
+}
+
+func sortRankedHits(keys *column.Column, hits []rankedHit) {
+	slices.SortFunc(hits, func(left, right rankedHit) int { return compareRankedHits(keys, left, right) })
+}
+
 // listRankedHits returns the hits of each query vector.
 func listRankedHits(result SearchResult) [][]rankedHit {
 	hits, lists := make([]rankedHit, len(result.Distances)), make([][]rankedHit, len(result.HitCounts))
@@ -228,24 +285,36 @@ func listRankedHits(result SearchResult) [][]rankedHit {
 	return lists
 }
 
-// encodeRanking applies the offset and the limit to the groups of the sorted hits of each query vector.
-func (p *searchPlan) encodeRanking(
-	rows column.Batch, lists [][]rankedHit, groups grouping,
-) (*milvuspb.SearchResults, error) {
+// cutRanking applies the offset and the limit to the groups of each query vector. fusion may be nil.
+func (p *searchPlan) cutRanking(result SearchResult, groups grouping, fusion *ranker) SearchResult {
+	keys := result.Rows.Keys()
+	lists := listRankedHits(result)
+	if fusion != nil {
+		for _, hits := range lists {
+			sortRankedHits(keys, hits)
+		}
+		lists = fusion.fuseHits(keys, lists)
+	}
 	page := SearchResult{HitCounts: make([]uint32, len(lists))}
 	var pageRows []uint32
 	for index, hits := range lists {
-		ranking := groups.splitHits(rows, hits)
+		ranking := groups.splitHits(result.Rows, hits)
 		ranking = ranking[min(p.search.Offset, len(ranking)):min(p.search.Offset+p.search.Limit, len(ranking))]
+		// A client sees float32 scores, so the float64 distances decide only which groups a page has.
+		if fusion == nil {
+			for _, group := range ranking {
+				sortRankedHits(keys, group)
+			}
+			slices.SortFunc(
+				ranking,
+				func(left, right []rankedHit) int { return compareRankedHits(keys, left[0], right[0]) },
+			)
+		}
 		for _, hit := range slices.Concat(ranking...) {
 			pageRows, page.Distances = append(pageRows, hit.row), append(page.Distances, hit.distance)
 			page.HitCounts[index]++
 		}
 	}
-	page.Rows = rows.Select(pageRows)
-	response, err := p.encodeResult(page)
-	if err == nil && groups.field != nil {
-		response.Results.GroupByFieldValue, err = encodeColumn(groups.field, page.Rows.Find(groups.field.GetId()))
-	}
-	return response, err
+	page.Rows = result.Rows.Select(pageRows)
+	return page
 }

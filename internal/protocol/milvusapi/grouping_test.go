@@ -44,7 +44,7 @@ func TestGroupedSearchIsRepeatedIfAGroupDisappearsBetweenItsReads(t *testing.T) 
 	require.Equal(t, []string{"a", "a", "c"},
 		response.GetResults().GetGroupByFieldValue().GetScalars().GetStringData().GetData())
 
-	for range maxGroupingAttempts {
+	for range maxPinAttempts {
 		backend.labels = append(backend.labels, []string{"a", "b"}, []string{"a"})
 	}
 	_, err = NewServer(backend).Search(t.Context(), request)

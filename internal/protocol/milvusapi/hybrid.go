@@ -51,11 +51,7 @@ func (s *Server) runHybridSearch(
 		return nil, err
 	}
 	s.adaptPlanToClient(ctx, &plan.searchPlan, request)
-	result, err := s.searchCompound(ctx, &plan.searchPlan, plan.searches, plan.groups)
-	if err != nil {
-		return nil, err
-	}
-	return plan.encodeRanking(result.Rows, plan.ranker.fuseResult(result), plan.groups)
+	return s.searchCompound(ctx, &plan.searchPlan, plan.searches, plan.groups, &plan.ranker)
 }
 
 func (p *hybridPlan) parseHybridRequest(reservation *Reservation, request *milvuspb.HybridSearchRequest) (err error) {

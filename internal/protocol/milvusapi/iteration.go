@@ -27,6 +27,14 @@ const (
 	float64FingerprintSalt = 0x9e3779b9
 )
 
+var (
+	errIterationExpired = newInvalidError("the search iterator has expired, and must be started again: " +
+		"its view was idle for too long, or its query nodes have restarted or lacked memory, and matching rows have " +
+		"changed since, or a node was rolled back to d58eb88")
+	errIterationViewUnavailable = NewError(ErrUnavailable,
+		"the query node with the rows of the search iterator has not answered; retry after a backoff")
+)
+
 // idRange is the IDs from which a first page draws its own.
 type idRange struct{ first, count uint32 }
 
@@ -58,6 +66,10 @@ type iteration struct {
 	usesFloat32 bool
 	// mayDivideGroups is set if the client returns each token, and every proxy understands a last key in it.
 	mayDivideGroups bool
+	// acceptedResult is that of the latest search that has had the rows of the first page.
+	acceptedResult SearchResult
+	// catalog is the state for which the page was parsed.
+	catalog catalogState
 	// rowFilter selects the rows of the views. It lacks the conditions that belong to the cursor.
 	rowFilter *seguepb.Expression
 }
@@ -95,21 +107,25 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 	case i.hasSameRows(result):
 		i.fingerprintOffset = i.computeFingerprintOffset(result)
 	case result.HasFailedCall:
-		return SearchResult{}, NewError(ErrUnavailable,
-			"the query node with the rows of the search iterator has not answered; retry after a backoff")
+		return SearchResult{}, errIterationViewUnavailable
 	default:
-		return SearchResult{}, newInvalidError("the search iterator has expired, and must be started again: " +
-			"its view was idle for too long or its query node has restarted, and matching rows have changed since, " +
-			"or a node was rolled back to d58eb88")
+		return SearchResult{}, errIterationExpired
 	}
-	// Views with other rows must not replace the copy, so only an accepted page renews it.
-	if result.RenewViewCopy != nil {
-		result.RenewViewCopy()
-	}
+	i.acceptedResult = result
 	if i.views == nil {
 		i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
 	}
 	return result, nil
+}
+
+// finishPage tells the query nodes whether the iterator continues. Views with other rows must not replace the copy, so
+// only an accepted search renews it.
+func (i *iteration) finishPage(page SearchResult) {
+	if accepted := i.acceptedResult; len(page.Distances) == 0 && accepted.FinishIteration != nil {
+		accepted.FinishIteration()
+	} else if accepted.RenewViewCopy != nil {
+		accepted.RenewViewCopy()
+	}
 }
 
 // searchFirstPage draws an ID under which no query node has another iterator's rows for the same query.
@@ -135,6 +151,7 @@ func (i *iteration) searchFirstPage(ctx context.Context, search SearchRequest) (
 				"no query node has restored the view of the search iterator's first page; retry after a backoff")
 		}
 		i.setToken(result)
+		i.acceptedResult.FinishIteration = result.FinishIteration
 		if isIDInUse {
 			// No client reports its end, so the other iterator has probably finished. This replaces its views.
 			_, err = i.searchViews(ctx, search, i.views)
@@ -146,6 +163,7 @@ func (i *iteration) searchFirstPage(ctx context.Context, search SearchRequest) (
 // setToken makes result the first page.
 func (i *iteration) setToken(result SearchResult) {
 	i.views, i.outputFingerprint = result.Views, sumOutputFingerprints(result.Views)
+	i.settings = &firstPageSettings{i.catalog, FindExpiryBound(result.Views)}
 	fingerprint := *result.Fingerprint
 	if i.fingerprintOffset > 0 {
 		fingerprint += i.outputFingerprint + i.fingerprintOffset
@@ -167,6 +185,11 @@ func (i *iteration) searchViews(
 	ctx context.Context, search SearchRequest, views []*seguepb.IterationView,
 ) (SearchResult, error) {
 	search.Iteration = &seguepb.Iteration{Id: iterationIDCount + uint64(i.id), Filter: i.rowFilter, Views: views}
+	if i.settings != nil {
+		search.Iteration.ExpiryBoundUnixMs = new(i.settings.expiryBoundUnixMs)
+	} else if i.handle == 0 && views != nil {
+		search.Iteration.ExpiryBoundUnixMs = new(FindExpiryBound(views))
+	}
 	search.IsContinuation, search.UsesFloat32 = i.handle != 0, i.usesFloat32
 	result, err := i.backend.Search(ctx, i.collection, &search)
 	if result.HasFloat64Distances && result.Fingerprint != nil {

@@ -7,17 +7,20 @@ import (
 	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 const (
 	tokenPrefix = "segue"
 	// lastKeyMarker precedes iterationToken.lastKey. It looks like a view that is out of order, at which d58eb88 stops.
 	lastKeyMarker = ".0.0.k"
+	// settingsMarker precedes iterationToken.settings. Releases up to 0.6.0 stop at it in the same way.
+	settingsMarker = ".0.0.s"
 )
 
 // iterationToken describes the first page of a search iterator. Its text is tokenPrefix and hexadecimal numbers,
 // separated by dots: the handle, the output fingerprint, and the hash start and the end sequence of each view.
-// lastKeyMarker and the last key may follow.
+// settingsMarker and the settings may follow, and then lastKeyMarker and the last key.
 type iterationToken struct {
 	handle iterationHandle
 	// hasMultirowPages is set for a Go client whose batch size exceeds 1. Its text is a zero before the handle.
@@ -28,6 +31,62 @@ type iterationToken struct {
 	// lastKey is nil unless the previous page has ended among rows of equal distance. The text then has
 	// outputFingerprint plus 1: a proxy of d58eb88 would skip the rest of those rows, and reports an expiry instead.
 	lastKey []byte
+	// settings is nil if the client has returned only the handle, or if 0.6.0 has written the token.
+	settings *firstPageSettings
+}
+
+// firstPageSettings is what selects the rows of a search iterator, beside its request and its views.
+type firstPageSettings struct {
+	catalogState
+	expiryBoundUnixMs int64
+}
+
+// FindExpiryBound returns the bound of the first page of a search iterator, from the views of any page.
+func FindExpiryBound(views []*seguepb.IterationView) (boundUnixMs int64) {
+	for _, view := range views {
+		if boundUnixMs = view.GetExpiryBoundUnixMs(); !view.GetIsRebuilt() {
+			break
+		}
+	}
+	return boundUnixMs
+}
+
+// appendText appends the bound, the field count, the metric, 1 for a partition field or else 0, and the released IDs.
+func (s *firstPageSettings) appendText(text []byte) []byte {
+	partitionFlag := 0
+	if s.hasPartitionField {
+		partitionFlag = 1
+	}
+	text = fmt.Appendf(
+		text,
+		"%x.%x.%x.%x",
+		uint64(s.expiryBoundUnixMs),
+		s.addedFieldCount,
+		int32(s.metric),
+		partitionFlag,
+	)
+	for _, id := range s.releasedIDs {
+		text = fmt.Appendf(text, ".%x", id)
+	}
+	return text
+}
+
+// parseFirstPageSettings returns nil if text is malformed.
+func parseFirstPageSettings(text string) *firstPageSettings {
+	const fixedCount = 4
+	var numbers []uint64
+	for digits := range strings.SplitSeq(text, ".") {
+		number, err := strconv.ParseUint(digits, 16, 64)
+		if numbers = append(numbers, number); err != nil || len(numbers) > fixedCount+schema.MaxPartitionCount {
+			return nil
+		}
+	}
+	if len(numbers) < fixedCount || numbers[1] > schema.MaxFieldCount ||
+		numbers[2] > uint64(seguepb.Metric_METRIC_COSINE) {
+		return nil
+	}
+	state := catalogState{int(numbers[1]), seguepb.Metric(numbers[2]), numbers[3] != 0, numbers[fixedCount:]}
+	return &firstPageSettings{state, int64(numbers[0])}
 }
 
 func (t iterationToken) formatToken() string {
@@ -45,6 +104,9 @@ func (t iterationToken) formatToken() string {
 	for _, view := range t.views {
 		text = fmt.Appendf(text, ".%x.%x", view.GetHashStart(), view.GetEndSequence())
 	}
+	if t.views != nil && t.settings != nil {
+		text = t.settings.appendText(append(text, settingsMarker...))
+	}
 	if t.lastKey != nil {
 		text = hex.AppendEncode(append(text, lastKeyMarker...), t.lastKey)
 	}
@@ -60,9 +122,10 @@ func parseToken(text string, timestamp uint64) (token iterationToken) {
 		return number
 	}
 	text, encodedKey, hasLastKey := strings.Cut(text, lastKeyMarker)
+	text, encodedSettings, _ := strings.Cut(text, settingsMarker)
 	token.hasMultirowPages = strings.HasPrefix(text, tokenPrefix+"0")
 	if token.handle = iterationHandle(readNumber()); token.handle.isValid() {
-		token.outputFingerprint = uint32(readNumber())
+		token.outputFingerprint, token.settings = uint32(readNumber()), parseFirstPageSettings(encodedSettings)
 		// After a malformed key, the output fingerprint matches no view.
 		if lastKey, err := hex.AppendDecode([]byte{}, []byte(encodedKey)); hasLastKey && err == nil {
 			token.lastKey = lastKey

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,8 +69,14 @@ func resolveProjection(collectionSchema *seguepb.Schema, names []string) (projec
 		resolved.addField(dynamicField)
 	}
 	for _, field := range listAddedFields(collectionSchema) {
-		if dynamicField != nil && !slices.Contains(resolved.dynamicKeys, field.GetName()) {
-			resolved.maskedKeys = append(resolved.maskedKeys, field.GetName())
+		switch name := field.GetName(); {
+		case dynamicField == nil:
+		case !slices.Contains(resolved.dynamicKeys, name):
+			resolved.maskedKeys = append(resolved.maskedKeys, name)
+		case slices.Contains(resolved.fields, field):
+			// A row of a result has one value for each name.
+			return resolved, newInvalidError("output_fields selects both the field %q and the dynamic key that it "+
+				"masks, which have one name in a result; read them in two calls, and the key without \"*\"", name)
 		}
 	}
 	return resolved, nil
@@ -109,6 +116,22 @@ func (p *projection) listNames() []string {
 		}
 	}
 	return append(names, p.dynamicKeys...)
+}
+
+// hasMaskedKey reports whether the request names a dynamic key that a field of collection masks.
+func (p *projection) hasMaskedKey(collection *Collection) bool {
+	return slices.ContainsFunc(p.dynamicKeys, func(key string) bool {
+		return schema.FindFieldByName(getSchema(collection), key) != nil
+	})
+}
+
+// adaptNamesToGo adds the dynamic field to names if it has a masked key. The Go SDK takes the name of such a key for the
+// field, and would discard the column.
+func (p *projection) adaptNamesToGo(ctx context.Context, collection *Collection, names []string) []string {
+	if p.selectsKeys && p.hasMaskedKey(collection) && strings.Contains(getHeader(ctx, userAgentHeader), "grpc-go") {
+		return append(slices.Clip(names), dynamicFieldName)
+	}
+	return names
 }
 
 // hasRedundantKeys reports whether the request names dynamic keys beside the whole dynamic field.

@@ -159,7 +159,7 @@ func (s *Server) readRows(
 			maxRowCount,
 		)
 	}
-	response.OutputFields = output.listNames()
+	response.OutputFields = output.adaptNamesToGo(ctx, collection, output.listNames())
 	response.FieldsData, err = output.encodeRows(rows)
 	return err
 }

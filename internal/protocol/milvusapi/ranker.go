@@ -153,9 +153,10 @@ func normalizeScore(score float64, metric seguepb.Metric) float64 {
 	return 1 - 2*math.Atan(score)/math.Pi
 }
 
-// fuseResult returns the distinct hits of each query vector, sorted by (distance under getMetric, key).
-func (r *ranker) fuseResult(result SearchResult) [][]rankedHit {
-	lists, keys, metric := listRankedHits(result), result.Rows.Keys(), r.getMetric()
+// fuseHits takes the sorted hits of each query vector of each search. It returns the distinct hits of each query vector,
+// sorted by (distance under getMetric, key).
+func (r *ranker) fuseHits(keys *column.Column, lists [][]rankedHit) [][]rankedHit {
+	metric := r.getMetric()
 	fused := make([][]rankedHit, len(lists)/len(r.metrics))
 	indexes := map[string]int{}
 	for queryIndex := range fused {
@@ -176,15 +177,7 @@ func (r *ranker) fuseResult(result SearchResult) [][]rankedHit {
 		for index, score := range scores {
 			hits[index].distance = convertScore(float32(score), metric)
 		}
-		slices.SortFunc(hits, func(left, right rankedHit) int {
-			return cmp.Or(
-				cmp.Compare(
-					left.distance,
-					right.distance,
-				),
-				column.CompareKeys(keys, int(left.row), keys, int(right.row)),
-			)
-		})
+		sortRankedHits(keys, hits)
 		fused[queryIndex] = hits
 	}
 	return fused

@@ -120,7 +120,7 @@ func newSearchTemplate(backend InlineBackend, encoded []byte) *searchTemplate {
 		return nil
 	}
 	if t.plan.parameters.iterator.isIterator || t.plan.parameters.grouping.fieldName != "" ||
-		t.plan.search.Offset > 0 || t.plan.output.hasRedundantKeys() {
+		t.plan.search.Offset > 0 || t.plan.output.hasRedundantKeys() || t.plan.output.hasMaskedKey(collection) {
 		return nil
 	}
 	if schema.IsSparse(t.plan.search.Field) {

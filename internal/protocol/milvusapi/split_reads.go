@@ -12,20 +12,13 @@ import (
 )
 
 // A query node limits its own answer, which also has the rows before the offset and the whole dynamic field. If it
-// refuses a read whose result is smaller than that, the read is repeated in parts.
+// refuses a read whose result is smaller than that, the read is repeated in parts, which read one view.
 
-const (
-	// partDivisor reduces the row count of a part that is still too large.
-	partDivisor = 4
-	// maxSplitSearchAttempts bounds the repetitions of a search whose hits change between its parts.
-	maxSplitSearchAttempts = 3
-)
+// partDivisor reduces the row count of a part that is still too large.
+const partDivisor = 4
 
-var (
-	errResultTooLarge = newInvalidError(
-		"the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
-	errHitChanged = NewError(ErrUnavailable, "a write changed a hit while its output fields were read")
-)
+var errResultTooLarge = newInvalidError(
+	"the result exceeds the limit of %d bytes; lower limit or name fewer output_fields", MaxResultBytes)
 
 // isAnswerTooLarge recognizes the refusal of a query node of any release, which has no code of its own.
 func isAnswerTooLarge(err error) bool {
@@ -51,6 +44,15 @@ func (s *Server) queryRows(
 	if !isAnswerTooLarge(err) || options.Offset == 0 && !output.selectsKeys {
 		return rows, err
 	}
+	return runPinned(func(pin *ViewPin) (column.Batch, error) {
+		options.Pin = pin
+		return s.queryInParts(ctx, collection, options, output)
+	})
+}
+
+func (s *Server) queryInParts(
+	ctx context.Context, collection *Collection, options ReadOptions, output *projection,
+) (column.Batch, error) {
 	next := options
 	next.Offset = 0
 	continueAfter := func(part column.Batch) {
@@ -60,7 +62,7 @@ func (s *Server) queryRows(
 			filter.MatchGreater(schema.FindPrimaryKey(getSchema(collection)), lastKey),
 		)
 	}
-	rows = output.newBatch(collection)
+	rows := output.newBatch(collection)
 	if options.Offset > 0 {
 		lastSkipped := options
 		lastSkipped.Offset, lastSkipped.Limit, lastSkipped.OutputFieldIDs = options.Offset-1, 1, nil
@@ -89,22 +91,20 @@ func (s *Server) searchRows(ctx context.Context, plan *searchPlan, maxDepth int)
 	if !isAnswerTooLarge(err) || plan.search.Offset == 0 && !plan.output.selectsKeys {
 		return result, err
 	}
-	keySearch := plan.search
-	keySearch.OutputFieldIDs = nil
-	for range maxSplitSearchAttempts {
-		result, err = searchAtOffset(ctx, s.backend, plan.collection, &keySearch, maxDepth)
+	return runPinned(func(pin *ViewPin) (SearchResult, error) {
+		plan.search.Pin = pin
+		keySearch := plan.search
+		keySearch.OutputFieldIDs = nil
+		result, err := searchAtOffset(ctx, s.backend, plan.collection, &keySearch, maxDepth)
 		if err == nil {
 			result.Rows, err = s.readHitRows(ctx, plan, result)
 		}
-		if !errors.Is(err, errHitChanged) {
-			break
-		}
-	}
-	return result, err
+		return result, err
+	})
 }
 
 // readHitRows returns the output fields of hits. It searches among their keys, instead of querying them, so that it
-// notices a row that no longer has the distance of its hit.
+// notices a row that no longer has the distance of its hit if the pin is ignored.
 func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchResult) (column.Batch, error) {
 	rows, keyField := plan.output.newBatch(plan.collection), schema.FindPrimaryKey(getSchema(plan.collection))
 	hitRows := listRowIndexes(hits.Rows.Len())
@@ -137,24 +137,80 @@ func (s *Server) readHitRows(ctx context.Context, plan *searchPlan, hits SearchR
 	return rows, nil
 }
 
-// orderLikeHits returns the rows of part in the order of keys, or errHitChanged unless each has its distance.
+// orderLikeHits returns the rows of part in the order of keys, or ErrViewChanged unless each has its distance.
 func orderLikeHits(part SearchResult, keys *column.Column, distances []float32) (column.Batch, error) {
 	// Two nodes can round one distance differently.
 	const tolerance = 1e-4
-	rowByKey := make(map[string]uint32, part.Rows.Len())
-	for row := range part.Rows.Len() {
-		rowByKey[string(part.Rows.Keys().Bytes(row))] = uint32(row)
+	rows, err := findKeyRows(part.Rows, keys)
+	if err != nil {
+		return nil, err
+	}
+	for index, row := range rows {
+		expected := float64(distances[index])
+		if math.Abs(float64(part.Distances[row])-expected) > tolerance*max(math.Abs(expected), 1) {
+			return nil, ErrViewChanged
+		}
+	}
+	return part.Rows.Select(rows), nil
+}
+
+// queryKeys returns the output fields of the rows with keys, in their order. pin must have found these rows.
+func (s *Server) queryKeys(
+	ctx context.Context, plan *searchPlan, keys *column.Column, pin *ViewPin,
+) (column.Batch, error) {
+	rows, keyField := plan.output.newBatch(plan.collection), schema.FindPrimaryKey(getSchema(plan.collection))
+	keyRows, partRowCount := listRowIndexes(keys.Len()), maxWindowRows
+	for rows.Len() < keys.Len() {
+		partKeys := keys.Select(keyRows[rows.Len():min(rows.Len()+partRowCount, keys.Len())])
+		part, err := s.backend.Query(ctx, plan.collection, ReadOptions{
+			Filter: filter.MatchValues(keyField, &partKeys), OutputFieldIDs: plan.output.listFieldIDs(),
+			Limit: partKeys.Len(), Pin: pin,
+		})
+		if isAnswerTooLarge(err) && partKeys.Len() > 1 {
+			partRowCount = max(partKeys.Len()/partDivisor, 1)
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		partRows, err := findKeyRows(part, &partKeys)
+		if err != nil {
+			return nil, err
+		}
+		// A key can be a hit of many query vectors, so its values are selected and counted before they are repeated.
+		totalBytes := 0
+		for index := range rows {
+			values := plan.output.selectValues(part.Find(rows[index].FieldID))
+			for _, row := range partRows {
+				rows[index].AppendRow(values, int(row))
+				if err := checkResultBytes(totalBytes+len(rows[index].Data), rows[index].Len()); err != nil {
+					return nil, err
+				}
+			}
+			totalBytes += len(rows[index].Data)
+		}
+		if err := findReservation(ctx).ReserveResponse(totalBytes); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+// findKeyRows returns the row of part with each of keys, or ErrViewChanged if one has none.
+func findKeyRows(part column.Batch, keys *column.Column) ([]uint32, error) {
+	rowByKey := make(map[string]uint32, part.Len())
+	for row := range part.Len() {
+		rowByKey[string(part.Keys().Bytes(row))] = uint32(row)
 	}
 	rows := make([]uint32, keys.Len())
 	for index := range rows {
 		row, isFound := rowByKey[string(keys.Bytes(index))]
-		expected := float64(distances[index])
-		if !isFound || math.Abs(float64(part.Distances[row])-expected) > tolerance*max(math.Abs(expected), 1) {
-			return nil, errHitChanged
+		if !isFound {
+			return nil, ErrViewChanged
 		}
 		rows[index] = row
 	}
-	return part.Rows.Select(rows), nil
+	return rows, nil
 }
 
 // newBatch returns the empty columns of a read of listFieldIDs.

@@ -39,9 +39,12 @@ func Execute(ctx context.Context, views []*shard.View, request *seguepb.ReadRequ
 		files = append(files, view.GetFiles())
 	}
 	err := filecache.RunGuarded(func() error {
-		if request.GetIteration() != nil {
+		switch {
+		case request.GetIteration() != nil:
 			response = executeIteration(ctx, views, request)
-		} else {
+		case request.GetViewPin() != nil:
+			response = executePinned(ctx, views, request)
+		default:
 			response = executeOnViews(ctx, views, views, request)
 		}
 		return nil

@@ -140,7 +140,7 @@ func (s *RowSet) deleteRemovedRows(deletes *deleteSet, rules []schema.RemovalRul
 	}
 }
 
-// ExtendSchema returns v with the fields of later, another view of its replica. The result shares the caller's
+// ExtendSchema returns v with the fields of later, a current view of its rows. The result shares the caller's
 // reference to v, and keeps the rows that later removes.
 func (v *View) ExtendSchema(later *View) (_ *View, err error) {
 	if len(later.GetSchema().GetFields()) <= len(v.GetSchema().GetFields()) {

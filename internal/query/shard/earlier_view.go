@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/preempt"
@@ -16,7 +15,7 @@ import (
 const restoreRowTime = 20 * time.Nanosecond
 
 // CanFindRows is false for a result of RestoreEarlierView, some of whose rows the key indexes omit.
-func (v *View) CanFindRows() bool { return v.restoredBytes == 0 }
+func (v *View) CanFindRows() bool { return !v.isRestored }
 
 // RestoreEarlierView returns the shard as it was at endSequence, as far as v can tell: a flush or a compaction drops
 // dead rows, and all but the last tombstone of a key. The caller must therefore compare a fingerprint of the rows.
@@ -37,12 +36,11 @@ func (v *View) RestoreEarlierView(ctx context.Context, endSequence uint64) (*Vie
 		return nil, err
 	}
 	restored := *v
-	restored.endSequence, restored.Parts = endSequence, slices.Clone(v.Parts)
+	restored.endSequence, restored.Parts, restored.isRestored = endSequence, slices.Clone(v.Parts), true
 	for index := range restored.Parts {
-		deletes := r.buildDeletes(&v.Parts[index], r.positions[index])
-		restored.Parts[index].deletes = deletes
-		restored.restoredBytes += 8 * len(deletes.bitmap)
+		restored.Parts[index].deletes = r.buildDeletes(&v.Parts[index], r.positions[index])
 	}
+	restored.hasLaterWrites = len(r.lastWrites) > 0 || restored.CountLiveRows() != v.CountLiveRows()
 	return &restored, r.checkpoint.Err()
 }
 
@@ -109,20 +107,11 @@ func (r *viewRestorer) addEarlierWrite(key []byte, position schema.Position) {
 	}
 }
 
-// buildDeletes returns a set that never changes, and so needs no ordinals.
 func (r *viewRestorer) buildDeletes(part *Part, positions []schema.Position) deleteSet {
-	deletes := deleteSet{bitmap: make([]atomic.Uint64, (part.RowCount+63)/64), newestCount: new(atomic.Uint32)}
-	for row, position := range positions {
-		if r.checkpoint.ShouldStop(restoreRowTime) {
-			break
-		}
-		if position >= r.end || part.IsDeleted(uint32(row)) && !r.wasLive(part.GetKeys().Bytes(row), position) {
-			deletes.bitmap[row/64].Or(1 << (row % 64))
-			deletes.count++
-		}
-	}
-	deletes.newestCount.Store(deletes.count)
-	return deletes
+	return buildFixedDeletes(part.RowCount, &r.checkpoint, func(row int) bool {
+		position := positions[row]
+		return position >= r.end || part.IsDeleted(uint32(row)) && !r.wasLive(part.GetKeys().Bytes(row), position)
+	})
 }
 
 // wasLive reports whether a dead row below end was live at end.

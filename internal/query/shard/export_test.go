@@ -19,7 +19,7 @@ func (v *View) CountOpenFiles() (fileCount int) {
 func (r *Replica) PeekView() *View { return r.view.Load() }
 
 // SweepIterations runs the periodic eviction at once.
-func (r *Replica) SweepIterations() { r.sweepIterations() }
+func (r *Replica) SweepIterations() { r.config.Views.sweepViews() }
 
 // GetRemovalCutoff returns the write time below which the view has no row.
 func (v *View) GetRemovalCutoff() int64 { return v.definition.GetRowRemoval().GetCutoffUnixMs() }

@@ -90,6 +90,8 @@ type testCluster struct {
 	cacheDirectory string
 	codebooks      *shard.CodebookCache
 	indexes        map[*shard.Replica]*nodeindex.Index
+	// views, if set, is shared by the later replicas, as on one node.
+	views *shard.ViewCache
 	// version is the format version of every kind that is written.
 	version format.Version
 	// labelSuffix follows each label that is not null.
@@ -179,7 +181,7 @@ func (c *testCluster) addReplica(
 ) *shard.Replica {
 	replica, err := index.NewReplica(ctx, shard.Config{
 		Schema: c.schema, Shard: &seguepb.Shard{Id: uint32(len(c.indexes) + 1), Range: hashRange},
-		Codecs: testCodecs, Files: c, Codebooks: c.codebooks,
+		Codecs: testCodecs, Files: c, Codebooks: c.codebooks, Views: c.views,
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(replica.Close)

@@ -28,6 +28,7 @@ var ErrNotLoaded = errors.New("replica is not loaded")
 
 // Config describes a replica.
 type Config struct {
+	CollectionID uint64
 	// Schema is the initial one.
 	Schema *seguepb.Schema
 	Shard  *seguepb.Shard
@@ -40,6 +41,8 @@ type Config struct {
 	// search ranks it once.
 	Codebooks *CodebookCache
 	Indexer   Indexer
+	// Views is shared by the replicas of a node. If it is nil, the replica has its own.
+	Views *ViewCache
 }
 
 // Indexer derives search structures from the rows of a replica.
@@ -62,7 +65,6 @@ type Replica struct {
 	// view is nil before the first load and after Close.
 	view atomic.Pointer[View]
 
-	iterations iterationCache
 	sharedUses atomic.Pointer[seguepb.FilterUses]
 
 	// loadMutex serializes LoadManifest. It is taken before mutex.
@@ -90,10 +92,15 @@ func NewReplica(config Config) (*Replica, error) {
 	case len(config.Codecs.Segments) == 0 || len(config.Codecs.Records) == 0 || len(config.Codecs.Indexes) == 0 || len(config.Codecs.Tombstones) == 0:
 		return nil, errors.New("replica config: Codecs must have a codec of each kind")
 	}
-	return &Replica{
+	if config.Views == nil {
+		config.Views = NewViewCache(func() int { return minRetainedBytes })
+	}
+	r := &Replica{
 		config: config, files: filecache.NewGroup(config.Files, config.OnDamage),
 		latestDefinition: &seguepb.CollectionRecord{Schema: config.Schema},
-	}, nil
+	}
+	config.Views.addReplica(r)
+	return r, nil
 }
 
 // runGuarded must enclose every goroutine's access to the replica's files, since any of them can be unreadable.
@@ -149,7 +156,9 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 			target.applyMutation(sequence, mutations[index])
 		}
 	}
-	current.endSequence = batch.EndSequence
+	if current.endSequence = batch.EndSequence; len(batch.Entries) > 0 {
+		current.changeCount++
+	}
 	r.publishLocked()
 	r.config.Indexer.ObserveAppend(r.view.Load())
 	return nil
@@ -274,6 +283,7 @@ func (r *Replica) FillReport(report *seguepb.ReplicaReport) {
 // Close drops the rows. The files are unmapped after the last acquired view is released.
 func (r *Replica) Close() {
 	defer r.config.Indexer.ObserveClose()
+	r.config.Views.removeReplica(r)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed, r.state = true, nil

@@ -189,6 +189,8 @@ type testNode struct {
 	delay time.Duration
 	// lagging marks each replica in the reports.
 	lagging bool
+	// viewStartTimes describes the running iterations of each replica.
+	viewStartTimes map[uint64]time.Time
 	// neverLoads keeps new replicas from serving.
 	neverLoads bool
 	// isStale reports the node as not ready, and its replicas as loaded and not serving.
@@ -540,13 +542,14 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	report.RecallAudits, s.node.audits = s.node.audits, nil
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{
-			CollectionId:    key.CollectionID,
-			ShardId:         key.ShardID,
-			Serving:         s.node.isServing(key),
-			ReadRate:        s.node.readRate,
-			ReadCores:       s.node.usedCores,
-			Lagging:         s.node.lagging,
-			ServingRevision: map[bool]uint64{true: 1}[s.node.isStale || s.node.isServing(key)],
+			CollectionId:      key.CollectionID,
+			ShardId:           key.ShardID,
+			Serving:           s.node.isServing(key),
+			ReadRate:          s.node.readRate,
+			ReadCores:         s.node.usedCores,
+			Lagging:           s.node.lagging,
+			RunningIterations: listViews(s.node.viewStartTimes),
+			ServingRevision:   map[bool]uint64{true: 1}[s.node.isStale || s.node.isServing(key)],
 		})
 	}
 	for _, log := range s.node.directive.GetLogs() {

@@ -36,9 +36,11 @@ func (r *reader) SearchCompound(
 			"grouped and hybrid search, because the query node at %s lacks the feature %s, so upgrade it",
 			node.address, feature.CompoundSearch)
 	}
+	r.acquirePin(collection, request.Searches[0].Pin)
+	defer releasePin(request.Searches[0].Pin)
 	plan := planCompound(collection, request)
 	for _, message := range plan.compound.messages {
-		if err := r.weighTerms(ctx, collection, message.GetSearch(), request.Strong); err != nil {
+		if err := r.weighTerms(ctx, collection, message.GetSearch(), plan.options); err != nil {
 			return result, err
 		}
 	}
@@ -81,6 +83,7 @@ func planCompound(collection *milvusapi.Collection, request *milvusapi.CompoundR
 	}
 	plan := planRead(collection, milvusapi.ReadOptions{
 		Strong:         request.Strong,
+		Pin:            request.Searches[0].Pin,
 		OutputFieldIDs: request.OutputFieldIDs,
 		Limit:          (rowCount + searchCount - 1) / searchCount,
 	}, searchCount*compound.queryCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/model/clustertime"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -38,12 +39,34 @@ func (r *router) applyClockEstimate(estimate *clustertime.Estimate) {
 	}
 }
 
+// computeExpiryBound returns the latest write time of an expired row, or 0 if collection has no TTL.
+func computeExpiryBound(collection *milvusapi.Collection) (boundUnixMs int64) {
+	if ttlSeconds := collection.GetCollection().GetSchema().GetTtlSeconds(); ttlSeconds > 0 {
+		return milvusapi.ReadClusterTime(collection) - 1000*ttlSeconds
+	}
+	return 0
+}
+
+// applyExpiryBound restricts rowFilter to the rows with a write time above boundUnixMs, unless that is 0.
+func applyExpiryBound(
+	collection *milvusapi.Collection, rowFilter *seguepb.Expression, boundUnixMs int64,
+) *seguepb.Expression {
+	if boundUnixMs == 0 {
+		return rowFilter
+	}
+	field := schema.FindHiddenField(collection.GetCollection().GetSchema(), schema.WriteTimeField)
+	if field == nil {
+		return rowFilter
+	}
+	return filter.And(rowFilter, filter.MatchGreater(field, schema.EncodeInt64(boundUnixMs)))
+}
+
 // omitExpiredRows restricts the filter of options to the rows whose TTL has not ended.
 func omitExpiredRows(collection *milvusapi.Collection, options milvusapi.ReadOptions) milvusapi.ReadOptions {
-	if collectionSchema := collection.GetCollection().GetSchema(); collectionSchema.GetTtlSeconds() > 0 {
-		field := schema.FindHiddenField(collectionSchema, schema.WriteTimeField)
-		bound := schema.EncodeInt64(milvusapi.ReadClusterTime(collection) - 1000*collectionSchema.GetTtlSeconds())
-		options.Filter = filter.And(options.Filter, filter.MatchGreater(field, bound))
+	boundUnixMs := computeExpiryBound(collection)
+	if options.Pin != nil {
+		boundUnixMs = getPinState(options.Pin).expiryBoundUnixMs
 	}
+	options.Filter = applyExpiryBound(collection, options.Filter, boundUnixMs)
 	return options
 }

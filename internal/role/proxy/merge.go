@@ -97,7 +97,8 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 		} else {
 			selected = selectRows(selected[:0], cursors, plan.options.Offset, plan.options.Limit)
 		}
-		if plan.search != nil {
+		// The caller of a grouped search applies the offset, and so needs the order of the selection.
+		if plan.search != nil && (plan.compound == nil || plan.compound.messages[0].GetGrouping() == nil) {
 			sortHits(selected, cursors)
 		}
 		for _, hit := range selected {

@@ -58,6 +58,9 @@ func (e *requestEncoder) encodeSharedPart(r *read, now time.Duration) {
 		Rank:             r.rank,
 		SchemaEpoch:      r.schemaEpoch,
 	}
+	if r.isPinned() {
+		e.request.ViewPin = &seguepb.ViewPin{Id: getPinState(r.options.Pin).id, IsLastRead: r.options.Pin.IsLastRead}
+	}
 	if r.compound != nil {
 		e.request.SubSearches = r.compound.messages
 	}

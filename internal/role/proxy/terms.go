@@ -84,14 +84,20 @@ func (r *reader) weighTerms(
 	ctx context.Context,
 	collection *milvusapi.Collection,
 	search *seguepb.Search,
-	isStrong bool,
-) error {
+	options milvusapi.ReadOptions,
+) (err error) {
 	if search.GetBm25() == nil {
 		return nil
 	}
-	statistics, err := r.findStatistics(ctx, collection, search, isStrong)
-	if err != nil {
-		return err
+	statistics := findPinnedStatistics(options.Pin, search)
+	if statistics == nil {
+		if statistics, err = r.findStatistics(ctx, collection, search, options.Strong); err != nil {
+			return err
+		}
+		if options.Pin != nil {
+			state := getPinState(options.Pin)
+			state.statistics = append(state.statistics, pinnedStatistics{search.GetFieldId(), statistics})
+		}
 	}
 	// The messages belong to the caller's request, which may be sent again.
 	queries := make([]*seguepb.SparseQuery, len(search.SparseQueries))

@@ -24,20 +24,34 @@ var viewCopyMetrics = newMetrics(nil)
 // not wait, so that a paused replica delays no iterator. After a failure, only the first replica has the view.
 func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
 	isReplicated := func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }
-	if !slices.ContainsFunc(collection.GetShards(), isReplicated) ||
-		slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
-		return
+	if slices.ContainsFunc(collection.GetShards(), isReplicated) &&
+		!slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
+		plan.isViewCopy = true
+		r.sendViewRequest(collection, plan, views)
 	}
+}
+
+// finishIteration tells the replicas with the views of plan that its page was the last.
+func (r *reader) finishIteration(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
+	plan.iteration = proto.CloneOf(plan.iteration)
+	plan.iteration.IsFinished, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationViews
+	r.sendViewRequest(collection, plan, views)
+	r.startViewCopy(collection, plan, views)
+}
+
+// sendViewRequest sends the page of plan for views, without its scan, and ignores the result.
+func (r *reader) sendViewRequest(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
 	// The memory of the request can be reused after its response.
 	plan.search, plan.options.OutputFieldIDs = proto.CloneOf(plan.search), slices.Clone(plan.options.OutputFieldIDs)
-	plan.iteration = proto.CloneOf(
-		&seguepb.Iteration{Id: plan.iteration.GetId(), Filter: plan.iteration.GetFilter(), Views: views},
-	)
+	plan.iteration = proto.CloneOf(plan.iteration)
+	if plan.iteration.Views = listViewPositions(views); plan.iteration.ExpiryBoundUnixMs != nil {
+		plan.iteration.ExpiryBoundUnixMs = new(milvusapi.FindExpiryBound(views))
+	}
 	// An OR without operands matches no row, which saves the scan.
 	plan.options.Filter, plan.options.Limit = &seguepb.Expression{
 		Operator: seguepb.FilterOperator_FILTER_OPERATOR_OR,
 	}, 1
-	plan.isViewCopy, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationRestore
+	plan.requiredFeatures |= feature.IterationRestore
 	plan.avoidsRebuiltViews = false
 	go func() {
 		if isRenewal := plan.requiredFeatures.Contains(feature.IterationViews); isRenewal {

@@ -40,7 +40,11 @@ func TestSecondReplicaRetainsTheViewThatTheFirstLoses(t *testing.T) {
 	second := nodes[slices.IndexFunc(nodes, hasCopy)]
 	copyRequest := second.lastRequest.Load()
 	require.EqualValues(t, 9, copyRequest.GetIteration().GetViews()[0].GetEndSequence())
-	require.EqualValues(t, feature.IterationRestore|feature.Float64Ranking, copyRequest.GetRequiredFeatures())
+	require.EqualValues(
+		t,
+		feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews,
+		copyRequest.GetRequiredFeatures(),
+	)
 
 	for _, node := range nodes {
 		if node != second {
@@ -79,7 +83,7 @@ func TestLaterPageRenewsTheCopyOnTheSecondReplica(t *testing.T) {
 	renewal := second.lastRequest.Load()
 	require.EqualValues(t, 9, renewal.GetIteration().GetViews()[0].GetEndSequence())
 	// Without IterationViews, the node would rebuild the view instead of using its copy.
-	require.EqualValues(t, feature.IterationViews|feature.IterationRestore|feature.Float64Ranking,
+	require.EqualValues(t, feature.IterationViews|feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews,
 		renewal.GetRequiredFeatures())
 }
 

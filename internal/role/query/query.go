@@ -3,6 +3,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -29,10 +30,18 @@ import (
 )
 
 const (
-	prefetchConcurrency = 2
+	// Retained views may take 1/retainedViewsDivisor of the memory limit.
+	retainedViewsDivisor = 8
+	prefetchConcurrency  = 2
 	// prefetchRetention covers the time from a prefetch to the load that follows its commit.
 	prefetchRetention = 30 * time.Second
 )
+
+// Config has the settings of a query node.
+type Config struct {
+	// IteratorPause is the time after a page for which a search iterator counts as running. The default is 1 minute.
+	IteratorPause time.Duration
+}
 
 type replicaKey struct {
 	collectionID uint64
@@ -42,7 +51,9 @@ type replicaKey struct {
 type component struct {
 	seguepb.UnimplementedQueryServer
 	env       *node.Env
+	config    Config
 	codebooks *shard.CodebookCache
+	views     *shard.ViewCache
 	// directiveMutex guards directive, indexes and the stores to replicas.
 	directiveMutex sync.Mutex
 	directive      *seguepb.NodeDirective
@@ -67,8 +78,9 @@ type component struct {
 }
 
 // New returns the query component.
-func New(env *node.Env) node.Component {
-	c := &component{env: env, codebooks: shard.NewCodebookCache()}
+func New(env *node.Env, config Config) node.Component {
+	config.IteratorPause = cmp.Or(config.IteratorPause, time.Minute)
+	c := &component{env: env, config: config, codebooks: shard.NewCodebookCache()}
 	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
 	// its downloads saturate. One download occupies about one core (journal/measurements/sixty-machines.md).
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
@@ -81,6 +93,7 @@ func New(env *node.Env) node.Component {
 	c.budget = memory.NewBudget()
 	c.budget.ObserveRefusal, c.budget.EvictDownTo = c.observeRefusal, env.Cache.GetResidency().EvictDownTo
 	env.Cache.GetResidency().Enable(c.budget.ReadEvictableLimits)
+	c.views = shard.NewViewCache(func() int { return int(c.budget.GetLimitBytes() / retainedViewsDivisor) })
 	c.unflushed = c.newUnflushedLimiter()
 	if env.Metrics != nil {
 		env.Metrics.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
@@ -133,7 +146,15 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			background := c.scheduler.NewBackground()
 			ctx := background.WrapContext(c.budget.WrapContext(c.ctx))
 			held, err = startReplica(
-				ctx, c.env, c.codebooks, c.indexes[key.collectionID].Index, c.unflushed, assignment, c.reloadReplica)
+				ctx,
+				c.env,
+				c.codebooks,
+				c.views,
+				c.indexes[key.collectionID].Index,
+				c.unflushed,
+				assignment,
+				c.reloadReplica,
+			)
 			if err != nil {
 				c.env.Logger.Error(
 					"invalid replica assignment",
@@ -170,8 +191,11 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 
 func (c *component) FillReport(report *seguepb.NodeReport) {
 	c.reportFilterUses(report)
+	iterations := c.views.ListRunningIterations(c.config.IteratorPause)
 	for _, held := range *c.replicas.Load() {
-		report.Replicas = append(report.Replicas, held.buildReport())
+		replicaReport := held.buildReport()
+		replicaReport.RunningIterations = iterations[held.shard]
+		report.Replicas = append(report.Replicas, replicaReport)
 	}
 }
 

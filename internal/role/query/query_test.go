@@ -103,7 +103,7 @@ func runWithConfiguredFixture(t *testing.T, configure func(*component), test fun
 			Logger:  env.Logger,
 			Clock:   func() time.Duration { return time.Since(started) },
 		})
-		f.component = New(env).(*component)
+		f.component = New(env, Config{}).(*component)
 		// The host's load is independent of the bubble's clock.
 		f.component.scheduler.SetSaturationProbe(nil)
 		f.component.scheduler.SetOversubscriptionProbe(nil)

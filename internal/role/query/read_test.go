@@ -32,7 +32,7 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	cache, err := filecache.New(t.TempDir(), nil, logger)
 	require.NoError(t, err)
-	c := New(&node.Env{Logger: logger, Cache: cache}).(*component)
+	c := New(&node.Env{Logger: logger, Cache: cache}, Config{}).(*component)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() { _ = c.Run(ctx) }()
@@ -158,6 +158,24 @@ func TestOnlyAnExpensiveLightReadSendsKeepalives(t *testing.T) {
 			require.Equal(f.t, testCase.expectedCount, output.keepaliveCount, name)
 		})
 	}
+}
+
+func TestStrongScanSendsKeepalivesByTime(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		node, r, output := f.component.scheduler, &read{
+			request: &seguepb.ReadRequest{Strong: true},
+		}, &keepaliveCounter{}
+		r.Context, r.connection = f.t.Context(), f.component.newConnection(f.t.Context(), output)
+		work := checkpointWork{r, 10, strongScanKeepaliveInterval / 2}
+		r.task, r.keepaliveTime = scheduler.Task{
+			Work:   work,
+			Output: r.connection,
+			Class:  scheduler.Scan,
+		}, node.ReadClock()
+		node.Submit(&r.task, node.ReadClock())
+		node.NewWorker(nil).RunInline(node.ReadClock())
+		require.Equal(f.t, 5, output.keepaliveCount)
+	})
 }
 
 func TestRunningReadStopsAtItsDeadlineItsCancellationOrTheEndOfItsConnection(t *testing.T) {

@@ -13,8 +13,11 @@ import (
 const indexRetryDelay = 30 * time.Second
 
 // observeRefusal implements memory.Budget.ObserveRefusal. A load takes precedence over the node indexes, so they are
-// dropped for its next attempt.
+// dropped for its next attempt. It also takes precedence over the retained views.
 func (c *component) observeRefusal(priority memory.Priority, err error) {
+	if priority != memory.Optional {
+		c.views.ReportShortage()
+	}
 	if priority != memory.Optional && !c.isDroppingIndexes.Swap(true) {
 		go func() {
 			defer c.isDroppingIndexes.Store(false)

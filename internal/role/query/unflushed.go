@@ -41,6 +41,7 @@ var errNoCapacity = errors.New("no memory for unflushed rows")
 type unflushedLimiter struct {
 	replicas        *atomic.Pointer[map[replicaKey]*replica]
 	budget          *memory.Budget
+	views           *shard.ViewCache
 	getLimitBytes   func() int64
 	flushCollection func(collectionID uint64)
 	// refuseWrites is wal.Client.RequestBackpressure.
@@ -64,7 +65,7 @@ type unflushedLimiter struct {
 
 func (c *component) newUnflushedLimiter() *unflushedLimiter {
 	return &unflushedLimiter{
-		replicas: &c.replicas, budget: c.budget, flushCollection: c.requestFlush,
+		replicas: &c.replicas, budget: c.budget, views: c.views, flushCollection: c.requestFlush,
 		refuseWrites: c.env.Log.RequestBackpressure, changes: make(chan struct{}, 1),
 		dropIndexes: func(cause error) { c.observeRefusal(memory.Required, cause) },
 		getLimitBytes: func() int64 {
@@ -126,6 +127,7 @@ func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) e
 		}
 		if time.Since(startTime) >= urgencyDelay {
 			l.isUrgent.Store(true)
+			l.views.ReportShortage()
 		}
 	}
 	return nil

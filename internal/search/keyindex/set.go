@@ -118,6 +118,9 @@ func (s *Set) EstimateGrowthBytes(members []Member) int {
 }
 
 // findSpan returns the index of member in spans, or -1.
+// GetMemory returns the hash table, which the Set shares with its successors.
+func (s *Set) GetMemory() []byte { return column.Cast[byte](s.index.slots) }
+
 func (s *Set) findSpan(member Member) int {
 	return slices.IndexFunc(s.spans, func(other span) bool { return other.keys == member.Keys })
 }

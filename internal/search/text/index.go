@@ -309,6 +309,16 @@ func (x *Index) CountGrownBytes() int {
 	return int(x.grownBytes.Load())
 }
 
+// CountBuiltBytes returns about the memory of a result of BuildIndex. The index may be nil.
+func (x *Index) CountBuiltBytes() int {
+	// A term has a string, an entry of the dictionary and a termEntry.
+	const termBytes = 64
+	if x == nil {
+		return 0
+	}
+	return termBytes*len(x.terms) + 8*(len(x.postings)+len(x.blocks)+len(x.lengthSums))
+}
+
 // findList returns the postings of term in the first rowCount rows.
 func (x *Index) findList(term []byte, rowCount int) postingList {
 	if x.reader == nil {

@@ -34,7 +34,7 @@ func fillMessage(random *rand.Rand, message protoreflect.Message, depth int) {
 			return protoreflect.ValueOfFloat64(random.Float64())
 		case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 			return protoreflect.ValueOfUint32(uint32(number))
-		case protoreflect.Sint64Kind:
+		case protoreflect.Sint64Kind, protoreflect.Int64Kind:
 			return protoreflect.ValueOfInt64(int64(number) * int64(1-2*random.IntN(2)))
 		}
 		return protoreflect.ValueOfUint64(number)

@@ -28,7 +28,7 @@ func CheckSupport(request *seguepb.ReadRequest) error {
 		}
 	}
 	return errors.Join(
-		checkFields(request.GetTermStatistics()),
+		checkFields(request.GetTermStatistics()), checkFields(request.GetViewPin()),
 		checkFields(request), checkSearch(request.GetSearch()), checkExpression(request.GetFilter()),
 		checkFields(request.GetIteration()), checkExpression(request.GetIteration().GetFilter()))
 }

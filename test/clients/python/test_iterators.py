@@ -165,9 +165,11 @@ def test_search_iterator_returns_rows_that_are_replaced_meanwhile_once(
     connections.disconnect(name)
 
 
-def restart_query_nodes(cluster: LocalCluster) -> None:
+def crash_query_nodes(cluster: LocalCluster) -> None:
     for node in cluster.read_state()["nodes"]:
         if node["role"] == "query":
+            # A planned restart would wait for the iterators.
+            cluster.run_command("segue-dev", "node", "kill", node["id"])
             cluster.run_command("segue-dev", "node", "restart", node["id"])
 
 
@@ -190,7 +192,7 @@ def test_search_iterator_without_its_view_fails_only_if_its_rows_are_gone(
     while client.get_compaction_state(job_id) != "Completed":
         assert time.monotonic() < deadline, "the compaction did not complete in 60 s"
         time.sleep(0.1)
-    restart_query_nodes(cluster)
+    crash_query_nodes(cluster)
     assert list_keys(even_hits + read_pages(even)) == [
         key for key in sort_by_squared_norm(vectors) if key % 2 == 0
     ]
@@ -203,5 +205,5 @@ def test_search_iterator_without_its_view_fails_only_if_its_rows_are_gone(
     expected_keys = sort_by_squared_norm(vectors)
     client.upsert(name, [{"id": expected_keys[-1], "vector": origin}])
     client.delete(name, [expected_keys[-2]])
-    restart_query_nodes(cluster)
+    crash_query_nodes(cluster)
     assert list_keys(hits + read_pages(restored)) == expected_keys

@@ -133,7 +133,11 @@ def check_old_binary_is_refused(
         assert "generation 2" in result.stderr
 
 
-def test_client_works_through_upgrade_rollback_and_conversion(tmp_path: Path) -> None:
+def test_client_works_through_upgrade_rollback_and_conversion(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The programs close iterators before their end, each of which would delay a restart by a minute.
+    monkeypatch.setenv("SEGUE_ITERATOR_PAUSE", "1s")
     with start_cluster(tmp_path / "cluster", generation=1) as cluster:
         old_commands = {
             node["role"]: node["command"] for node in cluster.read_state()["nodes"]

@@ -1,0 +1,13 @@
+# BUG-2217: in Go, a masked dynamic key has no column
+
+**Finder.** An independent tester (a model) of the clients.
+
+**Symptom.** The output `$meta["tier"]` gave no value and no error.
+
+**Cause.** The SDK finds the name `tier` in its schema, and discards the dynamic column.
+
+**Fix.** A response to Go also lists `$meta`, whose column then has the selected keys.
+
+**Test.** `TestGoSDKGetsAMaskedKeyInTheDynamicField`.
+
+**Cost.** Such a search does not take the inline path.
