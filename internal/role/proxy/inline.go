@@ -6,6 +6,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/transport/unary"
 )
 
 const (
@@ -141,7 +142,10 @@ func (r *read) continueSearch() {
 func (r *read) finishSearch(err error) milvusapi.SearchCaller {
 	var result milvusapi.SearchResult
 	caller, results := r.caller, r.reader.results
-	unitCount := r.finishRead(err, func(answers []*call) { result = mergeAnswers(&r.readPlan, answers) })
+	unitCount := r.finishRead(err, func(answers []*call) {
+		defer unary.RecoverPanic(&err)
+		result = mergeAnswers(&r.readPlan, answers)
+	})
 	caller.FinishSearch(result, err)
 	if unitCount > 0 {
 		results.units.Release(unitCount)
