@@ -43,7 +43,7 @@ Each change stores `shadows/access` before it returns. A proxy uses the latest o
 | Replace a corrupt record from a proxy's memory | If the responses are corrupted in transit, that overwrites later changes. It is replaced only from an intact shadow. |
 
 Not covered: both objects are rolled back and every proxy restarts. And proxies of 0.6.0 write no shadow. A newer proxy stores it within about 4 s, but while none runs, it ages.
-If the record is lost in that time, the next upgrade restores the old shadow, also over users that were created again. Those are then in `quarantine/`.
+If the record is lost in that time and stays absent, the next upgrade restores the old shadow. The first version also restored it over users that were created again (BUG-3162).
 
 ## A proxy without the bucket
 

@@ -127,6 +127,25 @@ func TestProxyRestoresARecordThatWasRolledBackWithItsShadow(t *testing.T) {
 	assert.Equal(t, f.readObject(catalog.AccessKey), f.readObject(shadowKey))
 }
 
+func TestShadowFromBeforeALossReplacesNoRecreatedRecord(t *testing.T) {
+	f, recreating := newFixture(t), createFixture(t)
+	require.NoError(t, CreateUser(f.ctx, "former", password))
+	recreated := recreating.readObject(catalog.AccessKey)
+	f.replaceObject(catalog.AccessKey, recreated)
+	guard, ctx := f.startProxy(f.bucket)
+	require.ErrorContains(t, f.checkCall(guard, "former:"+password, Login, "items"), "delete that object")
+	require.ErrorIs(t, CreateRole(ctx, "other"), ErrUnavailable)
+	guard.repairRecord(f.ctx)
+	require.Equal(t, recreated, f.readObject(catalog.AccessKey))
+	damage, err := catalog.New(f.bucket).CheckAccess(f.ctx)
+	require.NoError(t, err)
+	require.Contains(t, damage.Problem, shadowKey)
+
+	f.replaceObject(shadowKey, nil)
+	assert.NoError(t, f.checkCall(guard, login, Login, "items"))
+	assert.ErrorIs(t, f.checkCall(guard, "former:"+password, Login, "items"), security.ErrUnauthenticated)
+}
+
 func TestRecordOfAnEarlierReleaseGetsAShadow(t *testing.T) {
 	f := newFixture(t)
 	f.replaceObject(shadowKey, nil)

@@ -15,6 +15,8 @@ type GrantTarget struct {
 	AliasedScopes []Scope
 	// MayLackDatabase is set if the client may have omitted the database that its application has named.
 	MayLackDatabase bool
+	// MayBeWidened is set if releases before 0.7.0 have stored the call's grant on AllCollections.
+	MayBeWidened bool
 }
 
 // SetGrant gives a privilege or a group to a role, or revokes that grant. A revocation fails if another grant of the
@@ -77,13 +79,23 @@ func (t GrantTarget) addGrant(_ string, grants []*seguepb.Grant) ([]*seguepb.Gra
 	return append(grants, t.Grant), nil
 }
 
+func (t GrantTarget) revokesGrant(grant *seguepb.Grant) bool {
+	// Before generation 3, a grant on AllDatabases is stored as one on the default database.
+	return t.matchesExceptDatabase(grant) &&
+		(grant.GetDatabase() == t.GetDatabase() || grant.GetDatabase() == "" && t.GetDatabase() == AllDatabases)
+}
+
 func (t GrantTarget) removeGrant(roleName string, grants []*seguepb.Grant) ([]*seguepb.Grant, error) {
+	widened := GrantTarget{
+		Grant: &seguepb.Grant{Privilege: t.GetPrivilege(), Database: t.GetDatabase(), Collection: AllCollections},
+	}
+	if t.MayBeWidened && slices.ContainsFunc(grants, widened.revokesGrant) {
+		return nil, newInvalidError("role %q has %s on the collection %q, as an earlier release has stored the grant "+
+			"of this call; revoke that first, or use the object type Collection to keep it",
+			roleName, t.GetPrivilege(), AllCollections)
+	}
 	earlierCount := len(grants)
-	grants = slices.DeleteFunc(grants, func(grant *seguepb.Grant) bool {
-		// Before generation 3, a grant on AllDatabases is stored as one on the default database.
-		return t.matchesExceptDatabase(grant) &&
-			(grant.GetDatabase() == t.GetDatabase() || grant.GetDatabase() == "" && t.GetDatabase() == AllDatabases)
-	})
+	grants = slices.DeleteFunc(grants, t.revokesGrant)
 	if len(grants) < earlierCount {
 		return grants, nil
 	}

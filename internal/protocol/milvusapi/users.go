@@ -179,6 +179,7 @@ func (s *Server) OperatePrivilege(
 	// Java's revokePrivilege does not send its dbName.
 	mayLackDatabase := entity.GetDbName() == "" && isJavaSDK(getHeader(ctx, userAgentHeader))
 	target := access.GrantTarget{Grant: grant, MayLackDatabase: mayLackDatabase}
+	target.MayBeWidened = entity.GetObject().GetName() == globalObject && grant.Collection != access.AllCollections
 	return s.setGrant(ctx, entity.GetRole(), entity.GetDbName(), target, request.GetType())
 }
 

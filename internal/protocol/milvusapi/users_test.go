@@ -118,6 +118,17 @@ func TestGlobalGrantKeepsItsCollection(t *testing.T) {
 	assert.Equal(t, globalObject, f.listGrants()[0].GetObject().GetName())
 }
 
+func TestGlobalRevocationIsRefusedWhileItsWidenedGrantRemains(t *testing.T) {
+	f, entity := newGrantFixture(t), makeGrantEntity(globalObject, "All", "catalog")
+	// An earlier release has stored entity in this form.
+	require.NoError(t, f.setGrant("All", "default", "*", grantOperation))
+	require.NoError(t, f.setObjectGrant(entity, grantOperation))
+	require.ErrorContains(t, f.setObjectGrant(entity, revokeOperation), `has All on the collection "*"`)
+	require.NoError(t, f.setObjectGrant(makeGrantEntity(globalObject, "All", "*"), revokeOperation))
+	require.NoError(t, f.setObjectGrant(entity, revokeOperation))
+	assert.Empty(t, f.listGrants())
+}
+
 func TestJavaRevocationThatMissesItsDatabaseIsRefused(t *testing.T) {
 	f, entity := newGrantFixture(t), makeGrantEntity(collectionObject, "Query", "orders")
 	require.NoError(t, f.setGrant("Query", "shop", "orders", grantOperation))

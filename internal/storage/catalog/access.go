@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,38 +29,51 @@ type accessState struct {
 // IsAccessOlder reports whether record was stored before other. Either may be nil.
 func IsAccessOlder(record, other *seguepb.AccessRecord) bool { return isOlder(record, other) }
 
-// loadAccess fails with a *Damage if the record is corrupt and has no intact shadow. The responses may then have been
-// corrupted in transit, so the object may hold changes that known lacks.
+// haveCommonUser reports whether two versions have a password hash in common. Its salt then proves that one descends
+// from the other.
+func haveCommonUser(left, right Record) bool {
+	for name, user := range left.(*seguepb.AccessRecord).GetUsers() {
+		if bytes.Equal(user.GetPasswordHash(), right.(*seguepb.AccessRecord).GetUsers()[name].GetPasswordHash()) {
+			return true
+		}
+	}
+	return false
+}
+
+// loadAccess fails with ErrDamaged if the record's object may hold changes that its replacement would lack:
+//   - It is corrupt and has no intact shadow. The responses may have been corrupted in transit.
+//   - Only its shadow is later, and may be from before a loss after which an earlier release has created the record.
 func (c *Catalog) loadAccess(ctx context.Context, known Record) (state accessState, err error) {
 	// The shadow is stored after the record, so it is read first.
 	if state.shadow, err = c.load(ctx, accessLocation.locateShadow()); err != nil && !IsUnreadable(err) {
 		return state, err
 	}
 	hasShadow := err == nil
+	latestCopy := known
 	if isOlder(known, state.shadow.record) {
-		known = state.shadow.record
+		latestCopy = state.shadow.record
 	}
 	if state.latest, err = c.load(ctx, accessLocation); err != nil && !IsUnreadable(err) {
 		return state, err
 	}
-	switch state.damage = findDamage(accessLocation, state.latest.record, err, known); {
+	switch state.damage = findDamage(accessLocation, state.latest.record, err, latestCopy); {
 	case errors.Is(err, format.ErrCorrupt) && !hasShadow:
-		return state, state.damage
+		return state, fmt.Errorf("%w: %q has no intact copy in the bucket: %s; if this persists, restore its last "+
+			"version, or delete it and create the users again", ErrDamaged, AccessKey, state.damage.Problem)
+	case err == nil && state.damage != nil && !isOlder(state.latest.record, known) &&
+		!haveCommonUser(state.latest.record, latestCopy):
+		state.damage.Problem = fmt.Sprintf(
+			"it has a lower revision than %q, and none of its users; delete that object "+
+				"if the users were created again after a loss, and otherwise this one",
+			ShadowsPrefix+AccessKey,
+		)
+		return state, fmt.Errorf("%w: %q: %s", ErrDamaged, AccessKey, state.damage.Problem)
 	case state.damage != nil && state.damage.Copy != nil:
 		state.latest.record = state.damage.Copy
 	default:
 		state.damage = nil
 	}
 	return state, nil
-}
-
-// explainAccessDamage replaces the remedy in the message of a *Damage.
-func explainAccessDamage(err error) error {
-	if damage, isDamage := errors.AsType[*Damage](err); isDamage {
-		return fmt.Errorf("%w: %q has no intact copy in the bucket: %s; if this persists, restore its last version, "+
-			"or delete it and create the users again", ErrDamaged, AccessKey, damage.Problem)
-	}
-	return err
 }
 
 // ReadAccess returns the latest intact version of the users and roles, which is not older than known.
@@ -77,7 +91,7 @@ func (c *Catalog) ReadAccess(
 	}
 	state, err := c.loadAccess(ctx, known)
 	if err != nil {
-		return nil, false, explainAccessDamage(err)
+		return nil, false, err
 	}
 	return state.latest.record.(*seguepb.AccessRecord), state.damage != nil, nil
 }
@@ -96,7 +110,7 @@ func (c *Catalog) restoreAccess(ctx context.Context, known Record) (accessState,
 	for {
 		state, err := c.loadAccess(ctx, known)
 		if err != nil || state.damage == nil {
-			return state, explainAccessDamage(err)
+			return state, err
 		}
 		if _, err := QuarantineObject(ctx, c.store, AccessKey); err != nil {
 			return state, err
