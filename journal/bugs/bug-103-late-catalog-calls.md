@@ -81,4 +81,4 @@ Writes get the same margin. An `UNAVAILABLE` within it becomes `DEADLINE_EXCEEDE
 A whole REST request that is delayed on a reused connection has the bytes and the timing of a new call, as in [BUG-112](bug-112-late-rest-writes.md).
 `TestKnownBugWholeRESTDropDelayedOnAReusedConnectionRemovesTheNextCollection` shows it. A stall under 400 ms is not checked either.
 
-A balancer that terminates HTTP/2 acknowledges the PING itself. An unkeyed resend of pymilvus or Java then equals a second call, and one of Go equals a second call whose first attempt was lost.
+A balancer that terminates HTTP/2 acknowledges the PING itself. An unkeyed resend of pymilvus or Java then equals a second call. [Those of Go are now refused](../control/unchanged-calls.md#marked-resends), which `TestMarkedResendIsRefusedAlthoughItsFirstResponseWasAcknowledged` shows.

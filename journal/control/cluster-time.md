@@ -20,19 +20,22 @@ Only the last was built. The others were rejected by reasoning.
 ## Design
 
 Reads and stamps need the best estimate, and a wrong one is undone with the clocks. Removals and purges need a lower bound of a row's age: they walk back from the present and skip each gap.
-So the expiry clock is a function of the cluster time and the TTL, and no swap has anything to count. A gap stops mattering one TTL after its end, so the catch-up of 10%, which removed rows early, is gone.
+So the expiry clock is a function of the cluster time and the TTL, and no swap has anything to count. A gap stops mattering one TTL after its end, so a jump needs no catch-up of 10%, which removed rows early.
+Outages keep that catch-up. The first version had none, and an independent tester (a model) noted that one night without a cluster would then revive rows at any TTL change of the next 30 days, for a TTL of that length.
 
 Nodes call the leader, because only the caller can bound the delay of a reading. A time in reports or directives would be wrong by the length of any pause.
-A reading is relative to the leader's monotonic clock, so a silent node's stays valid. A new leader keeps the time that it followed as a standby for 6 s, until the readings have arrived.
+A reading is relative to the leader's monotonic clock, so a silent node's stays valid. A new leader keeps the time that it followed as a standby for 6 s, until the readings have arrived. One without such a time uses each reading at once.
 
 A proxy of 0.6.0 stamps by its own clock, at least with the stored expiry clock. When that clock steps over a gap, such a proxy's recent rows could fall below the cutoff.
-The earlier rate limit therefore applies while any proxy sends no readings.
+The earlier rate limit therefore applies while any proxy sends no readings. A term grants each clock one interval at its start.
+The first version also granted that to a TTL that had just been set, so a leader whose clock was ahead could remove live rows if the TTL was lowered at once. A stricter test found that.
 
 ## What remains
 
 - If most clocks are wrong, reads are wrong while they are. Nothing else in the cluster knows the time.
-- An outage of every coordinator equals a jump of every clock during their restart. Up to two intervals of outages are trusted, as 0.6.0 did, so such a jump can remove rows that much early.
-  Beyond that, rows that expired in the outage return if the TTL is raised within one TTL.
+- An outage of every coordinator equals a jump of every clock during their restart. As in 0.6.0, two intervals of it are trusted at once and the rest at 10%, so such a jump removes older rows that much early unless it is corrected.
+  Until a real outage is trusted, rows return if the TTL is raised.
+- After a rollback to 0.6.0 and another upgrade, the time in between is a gap unless a TTL was in force. That delays purges by at most one retention.
 - A drift of 0.1% and one step of 1 s count as elapsed time.
 - If etcd is lost together with every coordinator, the gap starts at the latest stored expiry clock. Without a TTL in force there is none.
 - A proxy that starts just as the leader fails uses its wall clock until the next leader answers.

@@ -25,6 +25,8 @@ type clockExchange struct {
 	mutex        sync.Mutex
 	epoch        uint64
 	originUnixMs int64
+	// isProvisional is set while the clock has had only provisional times.
+	isProvisional bool
 }
 
 // followClusterTime keeps Clock current until ctx ends.
@@ -84,11 +86,12 @@ func (x *clockExchange) exchangeReadings(
 	x.epoch, x.originUnixMs = response.GetEpoch(), wallOriginMs+(startMs+endMs)/2-response.GetMonotonicMs()
 	originUnixMs := wallOriginMs
 	if previous := clock.GetEstimate(); previous != nil {
-		if response.GetIsProvisional() {
+		if response.GetIsProvisional() && !x.isProvisional {
 			return nil
 		}
 		originUnixMs = previous.OriginUnixMs
 	}
+	x.isProvisional = response.GetIsProvisional()
 	// The leader has read its time between startMs and endMs. An estimate that agrees with that stays.
 	leaderUnixMs := response.GetTime().GetUnixMs()
 	clock.SetEstimate(&clustertime.Estimate{

@@ -50,6 +50,8 @@ func TestNodeFollowsTheClusterTimeInsteadOfItsWallClock(t *testing.T) {
 		require.EqualValues(t, 7, first.lastRequest.GetEpoch())
 		require.Equal(t, clustertime.ReadWallOriginMs()-5000, first.lastRequest.GetOriginUnixMs())
 
+		requireOffset(time.Minute, &clockLeader{offset: time.Minute, isProvisional: true})
+		requireOffset(-time.Hour, &clockLeader{offset: -time.Hour})
 		requireOffset(-time.Hour, &clockLeader{offset: time.Hour, isProvisional: true})
 		requireOffset(-time.Hour, &clockLeader{offset: -time.Hour, responseDelay: 900 * time.Millisecond})
 		requireOffset(-time.Hour, &clockLeader{offset: time.Hour, responseDelay: time.Minute})

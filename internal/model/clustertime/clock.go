@@ -50,8 +50,9 @@ func (c *Clock) ReadTime() *seguepb.ClusterTime {
 	return &seguepb.ClusterTime{UnixMs: estimate.OriginUnixMs + ReadMonotonicMs(), Gaps: estimate.Gaps}
 }
 
-// SubtractElapsed returns the latest cluster time since which duration has certainly elapsed at now. It trusts the gaps
-// that are outages for at most trustedOutage in total.
+// SubtractElapsed returns the latest cluster time since which duration has certainly elapsed at now. With a positive
+// trustedOutage, it trusts that much of the outages in total, and of each also a tenth of the time for which no one has
+// corrected the clocks since.
 func SubtractElapsed(now *seguepb.ClusterTime, duration, trustedOutage time.Duration) (unixMs int64) {
 	unixMs, trustedMs := now.GetUnixMs()-duration.Milliseconds(), trustedOutage.Milliseconds()
 	for _, gap := range slices.Backward(now.GetGaps()) {
@@ -59,7 +60,8 @@ func SubtractElapsed(now *seguepb.ClusterTime, duration, trustedOutage time.Dura
 			break
 		}
 		skippedMs := gap.GetDurationMs()
-		if gap.GetIsOutage() {
+		if gap.GetIsOutage() && trustedOutage > 0 {
+			skippedMs = max(skippedMs-max(now.GetUnixMs()-gap.GetEndUnixMs(), 0)/10, 0)
 			skippedMs, trustedMs = max(skippedMs-trustedMs, 0), max(trustedMs-skippedMs, 0)
 		}
 		unixMs -= skippedMs

@@ -82,11 +82,20 @@ func TestGapDelaysARemovalOnlyUntilTheDurationHasElapsedAfterIt(t *testing.T) {
 		7*hourMs,
 		SubtractElapsed(&seguepb.ClusterTime{UnixMs: 12 * hourMs, Gaps: gaps}, 3*time.Hour, 0),
 	)
-	require.EqualValues(t, 8*hourMs,
+	require.EqualValues(t, 8*hourMs+hourMs/5,
 		SubtractElapsed(&seguepb.ClusterTime{UnixMs: 12 * hourMs, Gaps: gaps}, 3*time.Hour, time.Hour))
 	require.EqualValues(
 		t,
 		10*hourMs,
 		SubtractElapsed(&seguepb.ClusterTime{UnixMs: 13 * hourMs, Gaps: gaps}, 3*time.Hour, 0),
 	)
+}
+
+func TestOutageStopsDelayingRemovalsAfterTenTimesItsLength(t *testing.T) {
+	const ttl = 1000 * time.Hour
+	for _, isOutage := range []bool{false, true} {
+		gaps := []*seguepb.ClockGap{{EndUnixMs: 2000 * hourMs, DurationMs: 2 * hourMs, IsOutage: isOutage}}
+		cutoffMs := SubtractElapsed(&seguepb.ClusterTime{UnixMs: 2020 * hourMs, Gaps: gaps}, ttl, time.Second)
+		require.Equal(t, isOutage, cutoffMs == 1020*hourMs)
+	}
 }

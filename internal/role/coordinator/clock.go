@@ -18,7 +18,7 @@ const (
 	clusterTimeValueName = "cluster-time"
 	clockUpdateInterval  = 500 * time.Millisecond
 	clockStoreInterval   = 2 * time.Second
-	// A running node sends a reading within readingTimeout. For that long, a term keeps the time with which it started.
+	// A running node sends a reading within readingTimeout. For that long, a term keeps an inherited time.
 	readingTimeout = 3 * node.ClockExchangeInterval
 )
 
@@ -26,13 +26,15 @@ const (
 type leaderClock struct {
 	source    *clustertime.Source
 	startTime time.Time
+	// isInherited is set if the term has started with the time of an earlier one, and not with its own wall clock.
+	isInherited bool
 }
 
 // startClock continues the cluster time that this process has followed as a standby, or else the one in etcd.
 func (t *term) startClock(ctx context.Context) {
 	t.leaderClock.startTime = time.Now()
 	if estimate := t.clock.GetEstimate(); estimate != nil {
-		t.leaderClock.source = clustertime.NewSource(*estimate)
+		t.leaderClock.source, t.leaderClock.isInherited = clustertime.NewSource(*estimate), true
 		return
 	}
 	t.leaderClock.source = clustertime.NewSourceAfterOutage(t.readLastClusterTime(ctx), t.readWallOriginMs())
@@ -62,10 +64,14 @@ func (c *leaderClock) isProvisional() bool { return time.Since(c.startTime) < re
 // updateClock keeps the cluster time at the median of the wall clocks until the term ends.
 func (t *term) updateClock() {
 	for syncutil.Sleep(t.ctx, clockUpdateInterval) {
-		if !t.leaderClock.isProvisional() {
-			t.leaderClock.source.UpdateEstimate(t.registration.GetId(), t.readWallOriginMs())
-			t.clock.SetEstimate(t.leaderClock.source.GetEstimate())
-		}
+		t.applyReadings()
+	}
+}
+
+func (t *term) applyReadings() {
+	if !t.leaderClock.isInherited || !t.leaderClock.isProvisional() {
+		t.leaderClock.source.UpdateEstimate(t.registration.GetId(), t.readWallOriginMs())
+		t.clock.SetEstimate(t.leaderClock.source.GetEstimate())
 	}
 }
 
@@ -103,6 +109,10 @@ func (c *coordinator) ExchangeClock(
 	}
 	if request.GetEpoch() == t.mirror.Epoch() {
 		t.leaderClock.source.RecordReading(request.GetNodeId(), request.GetOriginUnixMs())
+		if t.leaderClock.isProvisional() {
+			// A starting proxy serves with this answer.
+			t.applyReadings()
+		}
 	}
 	estimate, monotonicMs := t.leaderClock.source.GetEstimate(), clustertime.ReadMonotonicMs()
 	return &seguepb.ClockResponse{

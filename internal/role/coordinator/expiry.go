@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -54,11 +55,22 @@ func (c *expiryClocks) readExpiryClock(record *seguepb.CollectionRecord, isLimit
 		}
 		unixMs = min(unixMs, limitMs)
 	}
+	c.storeReadingLocked(record.GetId(), unixMs)
+	return unixMs
+}
+
+func (c *expiryClocks) storeReadingLocked(collectionID uint64, unixMs int64) {
 	if c.lastReadings == nil {
 		c.lastReadings = map[uint64]expiryReading{}
 	}
-	c.lastReadings[record.GetId()] = expiryReading{unixMs, now}
-	return unixMs
+	c.lastReadings[collectionID] = expiryReading{unixMs, time.Now()}
+}
+
+// startExpiryClock precedes schema.SetTTL for a collection without a TTL, whose clock starts at the earliest reading.
+func (c *expiryClocks) startExpiryClock(collectionID uint64, readingsMs []int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.storeReadingLocked(collectionID, slices.Min(readingsMs))
 }
 
 // listDueCollections returns the collections whose stored clock is an interval behind. That includes dropped ones.
@@ -100,13 +112,14 @@ func (c *expiryClocks) prepareSchemaChange(
 	if !isTTLChange(change) || change.GetTtlSeconds() == currentSeconds {
 		return readingsMs
 	}
+	ttlSeconds := cmp.Or(currentSeconds, change.GetTtlSeconds())
+	readingsMs = append(readingsMs, schema.ComputeExpiryClock(c.clock.ReadTime(), ttlSeconds))
 	if currentSeconds > 0 {
 		schema.AdvanceExpiry(record, c.readExpiryClock(record, c.hasUnsynchronizedProxy()))
+	} else {
+		c.startExpiryClock(record.GetId(), readingsMs)
 	}
-	return append(
-		readingsMs,
-		schema.ComputeExpiryClock(c.clock.ReadTime(), cmp.Or(currentSeconds, change.GetTtlSeconds())),
-	)
+	return readingsMs
 }
 
 func isTTLChange(change *seguepb.SchemaChange) bool {

@@ -2,18 +2,23 @@ package coordinator
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/model/clustertime"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
+	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
 func newTTLChange(ttl time.Duration) *seguepb.SchemaChange {
@@ -192,5 +197,95 @@ func TestLongerTTLNeverWaitsForTheFlushOfASnapshot(t *testing.T) {
 		require.Equal(c, codes.DeadlineExceeded, sendChange(newTTLChange(time.Minute)))
 		require.Equal(c, codes.OK, sendChange(newTTLChange(2*time.Hour)))
 		require.Equal(c, codes.OK, sendChange(newTTLChange(0)))
+	})
+}
+
+// newUnsynchronizedClocks returns the clocks of a leader that has seen no gap, and whose time is off by wallError.
+func newUnsynchronizedClocks(wallError time.Duration) *expiryClocks {
+	clocks := &expiryClocks{clock: &clustertime.Clock{}, hasUnsynchronizedProxy: func() bool { return true }}
+	clocks.clock.SetEstimate(
+		&clustertime.Estimate{OriginUnixMs: clustertime.ReadWallOriginMs() + wallError.Milliseconds()},
+	)
+	return clocks
+}
+
+func changeTTL(
+	t *testing.T,
+	clocks *expiryClocks,
+	record *seguepb.CollectionRecord,
+	ttl time.Duration,
+	proxyTime time.Time,
+) {
+	ctx := metadata.NewIncomingContext(
+		t.Context(),
+		metadata.Pairs(precondition.ProxyTimeKey, fmt.Sprint(proxyTime.UnixMilli())),
+	)
+	change := newTTLChange(ttl)
+	require.NoError(t, schema.ApplyChange(record, change, clocks.prepareSchemaChange(ctx, record, change)...))
+}
+
+func TestRemovalGainsATenthAtMostBesideAnUnsynchronizedProxy(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		const ttl, year = 100 * time.Second, 365 * 24 * time.Hour
+		record, startTime := &seguepb.CollectionRecord{Schema: &seguepb.Schema{}}, time.Now()
+		changeTTL(t, newUnsynchronizedClocks(0), record, ttl, startTime)
+		clocks := newUnsynchronizedClocks(year)
+		schema.AdvanceExpiry(record, clocks.readExpiryClock(record, true))
+		changeTTL(t, clocks, record, ttl+time.Second, startTime.Add(year))
+		require.Less(t, record.GetRowRemoval().GetCutoffUnixMs(), startTime.UnixMilli())
+
+		startClockMs := record.GetRowRemoval().GetClockUnixMs()
+		for range 100 {
+			time.Sleep(10 * time.Second)
+			schema.AdvanceExpiry(record, clocks.readExpiryClock(record, true))
+		}
+		require.EqualValues(t, 1_100_000, record.GetRowRemoval().GetClockUnixMs()-startClockMs)
+	})
+}
+
+func TestOneWrongClockOfTheLeaderAndAnUnsynchronizedProxyRemovesAndHidesNoLiveRow(t *testing.T) {
+	const day, ttl = 24 * time.Hour, 100 * time.Second
+	for _, wallErrors := range [][2]time.Duration{{day, 0}, {-day, 0}, {0, day}, {0, -day}} {
+		bubble.RunTest(t, func(t *testing.T) {
+			clocks, record := newUnsynchronizedClocks(
+				wallErrors[0],
+			), &seguepb.CollectionRecord{
+				Schema: &seguepb.Schema{},
+			}
+			for _, newTTL := range []time.Duration{ttl, 0, ttl, time.Second, ttl} {
+				if changeTTL(t, clocks, record, newTTL, time.Now().Add(wallErrors[1])); newTTL > 0 {
+					schema.AdvanceExpiry(record, clocks.readExpiryClock(record, true))
+				}
+			}
+			require.LessOrEqual(t, record.GetRowRemoval().GetCutoffUnixMs(), time.Now().UnixMilli(), wallErrors)
+			field := schema.FindHiddenField(record.GetSchema(), schema.WriteTimeField)
+			latestMs := time.Now().Add(max(wallErrors[0], wallErrors[1])).UnixMilli()
+			require.InDelta(t, latestMs, binary.LittleEndian.Uint64(field.GetDefaultValue()), 1)
+		})
+	}
+}
+
+func TestOnlyAProxyWithoutReadingsCountsAsUnsynchronized(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, _ uint64) {
+		require.True(c, c.getTerm().editor.expiry.hasUnsynchronizedProxy())
+		c.sendWallClocks()
+		require.False(c, c.getTerm().editor.expiry.hasUnsynchronizedProxy())
+	})
+}
+
+func TestFirstReadingsOutvoteALeaderThatHasInheritedNoTime(t *testing.T) {
+	runWithChangeableSchema(t, func(c *testCluster, _ uint64) {
+		c.replaceLeader()
+		current := c.getTerm()
+		request := &seguepb.ClockRequest{
+			Epoch:        current.mirror.Epoch(),
+			OriginUnixMs: clustertime.ReadWallOriginMs() - 3_600_000,
+		}
+		var response *seguepb.ClockResponse
+		for _, request.NodeId = range []string{"proxy-0", "proxy-1"} {
+			response, _ = current.ExchangeClock(c.ctx, request)
+		}
+		require.True(c, response.GetIsProvisional())
+		require.InDelta(c, time.Now().Add(-time.Hour).UnixMilli(), response.GetTime().GetUnixMs(), 2)
 	})
 }
