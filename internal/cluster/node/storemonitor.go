@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +12,12 @@ import (
 )
 
 const (
-	// A running node tests the store after failed requests, since a store restarts for a change of its layout.
+	// A running node tests the store after each outage, since a store restarts for a change of its layout.
 	minStoreTestInterval = 10 * time.Second
-	maxStoreTestInterval = 5 * time.Minute
-	// confirmationCount further tests may confirm the failed test of a running node.
-	confirmationCount = 3
+	maxStoreTestInterval = 15 * time.Minute
+	// A test of a running node has testRoundCount rounds, and up to maxTestRoundCount after a failed one.
+	testRoundCount    = 4
+	maxTestRoundCount = 16
 	markerTimeout     = 30 * time.Second
 )
 
@@ -63,32 +63,32 @@ func (m storeMonitor) recordProof(ctx context.Context, testError error) error {
 	return m.addRemedy(testError)
 }
 
-// testRunningStore requires two failed tests, because the deletion of a probe by an operator also fails one.
+// testRunningStore requires two failed rounds, because the deletion of a probe by an operator also fails one.
 func (m storeMonitor) testRunningStore(ctx context.Context) error {
 	if err := m.checkMarker(ctx); err != nil {
 		return err
 	}
-	if err := objstore.CheckCreations(ctx, m.store); !errors.Is(err, objstore.ErrUnsafeStore) {
-		return err
-	}
-	var err error
-	for range confirmationCount {
-		testError := objstore.CheckCreations(ctx, m.store)
-		if errors.Is(testError, objstore.ErrUnsafeStore) {
-			return m.recordProof(ctx, testError)
+	for round, hasFailed := 0, false; round < testRoundCount || hasFailed && round < maxTestRoundCount; round++ {
+		switch err := objstore.CheckCreations(ctx, m.store); {
+		case err == nil:
+		case !errors.Is(err, objstore.ErrUnsafeStore):
+			return err
+		case hasFailed:
+			return m.recordProof(ctx, err)
+		default:
+			hasFailed = true
 		}
-		err = cmp.Or(err, testError)
 	}
-	return err
+	return nil
 }
 
 // monitorStore returns objstore.ErrUnsafeStore when the store has become unsafe, or nil when ctx ends.
-func (m storeMonitor) monitorStore(ctx context.Context, getErrorCount func() uint64) error {
+func (m storeMonitor) monitorStore(ctx context.Context, getOutageCount func() uint64) error {
 	lastTestTime := time.Now().Add(-minStoreTestInterval)
 	for testedCount, previousCount := uint64(0), uint64(0); syncutil.Sleep(ctx, gatePollInterval); {
-		errorCount, elapsed := getErrorCount(), time.Since(lastTestTime)
-		hasRecovered := errorCount != testedCount && errorCount == previousCount
-		if previousCount = errorCount; elapsed < minStoreTestInterval ||
+		outageCount, elapsed := getOutageCount(), time.Since(lastTestTime)
+		hasRecovered := outageCount != testedCount && outageCount == previousCount
+		if previousCount = outageCount; elapsed < minStoreTestInterval ||
 			elapsed < maxStoreTestInterval && !hasRecovered {
 			continue
 		}
@@ -97,7 +97,7 @@ func (m storeMonitor) monitorStore(ctx context.Context, getErrorCount func() uin
 			return err
 		}
 		if lastTestTime = time.Now(); err == nil {
-			testedCount = errorCount
+			testedCount = outageCount
 		}
 	}
 	return nil
@@ -105,11 +105,7 @@ func (m storeMonitor) monitorStore(ctx context.Context, getErrorCount func() uin
 
 // stopOnUnsafeStore is for a node that may own a log, whose fences rely on conditional creations.
 func (p *process) stopOnUnsafeStore(ctx context.Context) {
-	getErrorCount := func() uint64 {
-		_, errorCount := p.store.GetRequestCounts()
-		return errorCount
-	}
-	if err := p.newStoreMonitor().monitorStore(ctx, getErrorCount); err != nil {
+	if err := p.newStoreMonitor().monitorStore(ctx, p.store.GetOutageCount); err != nil {
 		p.fail(err)
 	}
 }

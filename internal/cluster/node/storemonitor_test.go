@@ -30,21 +30,21 @@ func (s *pooledStore) Put(ctx context.Context, key string, data []byte, options 
 
 func TestRunningNodeStopsWhenTheStoreBecomesUnsafe(t *testing.T) {
 	for _, test := range []struct {
-		faultCount, errorCount int64
+		faultCount, outageCount int64
 		// maxDelay is 0 if the node must continue.
 		maxDelay time.Duration
-	}{{1000, 1, 10 * time.Second}, {1000, 0, 6 * time.Minute}, {1, 1, 0}} {
+	}{{1000, 1, 10 * time.Second}, {1000, 0, 16 * time.Minute}, {1, 1, 0}} {
 		bubble.RunTest(t, func(t *testing.T) {
-			store, errorCount := &pooledStore{Memory: objstore.NewMemory()}, atomic.Int64{}
+			store, outageCount := &pooledStore{Memory: objstore.NewMemory()}, atomic.Int64{}
 			monitor := storeMonitor{store, catalog.FormatUnsafeMarkerKey("")}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
 			changeTime := time.Now().Add(time.Minute + time.Millisecond)
 			time.AfterFunc(time.Until(changeTime), func() {
 				store.faultCount.Store(test.faultCount)
-				errorCount.Store(test.errorCount)
+				outageCount.Store(test.outageCount)
 			})
-			err := monitor.monitorStore(ctx, func() uint64 { return uint64(errorCount.Load()) })
+			err := monitor.monitorStore(ctx, func() uint64 { return uint64(outageCount.Load()) })
 			if test.maxDelay == 0 {
 				require.NoError(t, err)
 				require.NoError(t, monitor.checkMarker(t.Context()))

@@ -5,6 +5,5 @@ var ProbeMultipart = (*S3).probeMultipart
 
 // EnableMultipart gives store the result of a successful probe.
 func EnableMultipart(store *S3) {
-	store.multipart.probeStarted.Store(true)
-	store.multipart.isEnforced.Store(true)
+	store.multipart.result.Store(&multipartResult{true, store.GetOutageCount()})
 }

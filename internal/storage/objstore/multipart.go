@@ -26,20 +26,35 @@ const (
 
 // multipartSupport records whether the store enforces If-None-Match when it completes a multipart upload.
 type multipartSupport struct {
-	// probeStarted is cleared again after a probe that had a transient error.
-	probeStarted, isEnforced atomic.Bool
+	isProbing atomic.Bool
+	// result is nil until a probe has ended without a transient error.
+	result atomic.Pointer[multipartResult]
 }
 
-// canUseMultipart is false until a probe, which the first call starts, has succeeded.
+type multipartResult struct {
+	isEnforced bool
+	// outageCount is that at the start of the probe.
+	outageCount uint64
+}
+
+// canUseMultipart is false until a probe has succeeded that began after the store's last outage. It starts that probe.
 func (s *S3) canUseMultipart(ctx context.Context) bool {
-	if s.multipart.probeStarted.CompareAndSwap(false, true) {
+	outageCount := s.outageCount.Load()
+	if result := s.multipart.result.Load(); result != nil && (!result.isEnforced || result.outageCount == outageCount) {
+		return result.isEnforced
+	}
+	if s.multipart.isProbing.CompareAndSwap(false, true) {
 		go func() {
-			isEnforced, err := s.probeMultipart(context.WithoutCancel(ctx))
-			s.multipart.isEnforced.Store(isEnforced)
-			s.multipart.probeStarted.Store(err == nil || errors.Is(err, ErrRejected))
+			defer s.multipart.isProbing.Store(false)
+			if isEnforced, err := s.probeMultipart(
+				context.WithoutCancel(ctx),
+			); err == nil ||
+				errors.Is(err, ErrRejected) {
+				s.multipart.result.Store(&multipartResult{isEnforced, outageCount})
+			}
 		}()
 	}
-	return s.multipart.isEnforced.Load()
+	return false
 }
 
 // probeMultipart reports whether exactly one of several concurrent multipart uploads creates an absent key,

@@ -77,3 +77,14 @@ func TestRequestHasTheConfiguredAddressingAndSessionToken(t *testing.T) {
 		require.Equal(t, expected, request.Host+request.URL.Path+" "+request.Header.Get("X-Amz-Security-Token"))
 	}
 }
+
+func TestProbeOfMultipartUploadsExpiresWithAnOutage(t *testing.T) {
+	for err, isOutage := range map[error]bool{context.DeadlineExceeded: false, io.ErrUnexpectedEOF: true} {
+		store := &S3{}
+		EnableMultipart(store)
+		// This keeps the next probe from starting.
+		store.multipart.isProbing.Store(true)
+		require.Error(t, store.finishRequest(http.MethodGet, "key", err))
+		require.Equal(t, !isOutage, store.canUseMultipart(t.Context()))
+	}
+}

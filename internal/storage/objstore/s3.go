@@ -66,11 +66,11 @@ type S3Config struct {
 
 // S3 is a Store on an S3-compatible service.
 type S3 struct {
-	client                   *s3.Client
-	bucket                   *string
-	requestCount, errorCount atomic.Uint64
-	rejectionCount           atomic.Uint64
-	multipart                multipartSupport
+	client                      *s3.Client
+	bucket                      *string
+	requestCount, errorCount    atomic.Uint64
+	rejectionCount, outageCount atomic.Uint64
+	multipart                   multipartSupport
 	// verifiesCRC32C is set by Check, and cleared by a response without the expected CRC-32C.
 	verifiesCRC32C  atomic.Bool
 	hasFailedUpload atomic.Bool
@@ -147,6 +147,9 @@ func (s *S3) GetRequestCounts() (requestCount, errorCount uint64) {
 // GetRejectionCount returns the requests so far that failed with ErrRejected.
 func (s *S3) GetRejectionCount() uint64 { return s.rejectionCount.Load() }
 
+// GetOutageCount returns the requests so far that failed as during a restart of the store, which may change its layout.
+func (s *S3) GetOutageCount() uint64 { return s.outageCount.Load() }
+
 // HasFailedUpload reports whether the last finished PUT has failed, other than by its condition.
 func (s *S3) HasFailedUpload() bool { return s.hasFailedUpload.Load() }
 
@@ -170,6 +173,10 @@ func (s *S3) finishRequest(method, key string, err error) error {
 		err = ErrNotFound
 	case status != http.StatusConflict && !errors.Is(err, context.Canceled):
 		s.errorCount.Add(1)
+		if status == 0 && !errors.Is(err, context.DeadlineExceeded) ||
+			status >= http.StatusBadGateway && code != "SlowDown" {
+			s.outageCount.Add(1)
+		}
 	}
 	return fmt.Errorf("%s %s: %w", method, key, err)
 }
