@@ -26,8 +26,9 @@ type recordReader struct {
 	// lineEnd is the last byte of the first line end, or 0 before it. With LF, a CR inside of a line is text.
 	lineEnd byte
 	// lineNumber is that of the next byte.
-	lineNumber  int64
-	recordCount int
+	lineNumber int64
+	// headerCellCount is 0 until the end of the first record that is not empty.
+	headerCellCount int
 	// hasQuotedHeader, hasQuotedValue and hasBareQuote describe the records so far.
 	hasQuotedHeader, hasQuotedValue, hasBareQuote bool
 	// text has the values of the current record, which end at valueEnds.
@@ -61,8 +62,8 @@ func (r *recordReader) readRecord() (csvRow, error) {
 		}
 		r.valueEnds = append(r.valueEnds, len(r.text))
 	}
-	if len(r.text) > 0 {
-		r.recordCount++
+	if len(r.text) > 0 && r.headerCellCount == 0 {
+		r.headerCellCount = len(r.valueEnds)
 	}
 	text, start := string(r.text), 0
 	row.cells = make([]string, len(r.valueEnds))
@@ -169,18 +170,41 @@ func (r *recordReader) readQuotedText() error {
 	}
 	value := r.text[start:]
 	r.lineNumber += int64(bytes.Count(value, []byte{max(r.lineEnd, '\n')}))
-	r.hasQuotedValue, r.hasQuotedHeader = true, r.hasQuotedHeader || r.recordCount == 0
+	r.hasQuotedValue, r.hasQuotedHeader = true, r.hasQuotedHeader || r.headerCellCount == 0
 	switch {
 	case !r.isTSV:
 	case r.hasBareQuote:
 		return r.newQuoteError("the value is in quotes, and an earlier one has a quote as text")
 	case r.hasQuotedHeader:
-	case bytes.Contains(value, []byte(r.delimiter)) && bytes.ContainsAny(value, "\r\n"):
+	case r.mayBeSeveralRows(value):
 		return r.newQuoteError("the text up to the next quote has separators and line ends, so it may be several rows")
-	case len(value) > 0 && !bytes.ContainsAny(value, "\"\r\n,;"+r.delimiter) && len(bytes.TrimSpace(value)) == len(value):
+	case len(value) > 0 && !bytes.ContainsAny(value, "\"\r\n,;#"+r.delimiter) && len(bytes.TrimSpace(value)) == len(value):
 		return r.newQuoteError("the value needs no quotes, so they may be text")
 	}
 	return nil
+}
+
+// mayBeSeveralRows reports whether each line that value spans would have the header's width without quoting.
+func (r *recordReader) mayBeSeveralRows(value []byte) bool {
+	lines := strings.FieldsFunc(
+		`"`+string(value)+`"`,
+		func(character rune) bool { return character == '\r' || character == '\n' },
+	)
+	for index, line := range lines {
+		expectedCount := r.headerCellCount - 1
+		switch {
+		case index == 0:
+			expectedCount -= len(r.valueEnds)
+		case index == len(lines)-1:
+			expectedCount = len(r.valueEnds)
+		case strings.TrimSpace(line) == "":
+			continue
+		}
+		if strings.Count(line, r.delimiter) != expectedCount {
+			return false
+		}
+	}
+	return len(lines) > 1
 }
 
 func (r *recordReader) newQuoteError(problem string) error {

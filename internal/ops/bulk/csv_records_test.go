@@ -51,6 +51,8 @@ func TestDelimitedTextKeepsItsValuesOrIsRefused(t *testing.T) {
 		{name: "a.tsv", text: tsvStart + "5\" screen\n", expected: `"5\" screen"`},
 		{name: "a.tsv", text: tsvStart + "\"a\n\"\"b\"\"\"\n", expected: `"a\n\"b\""`},
 		{name: "a.tsv", text: "\"id\"\tvector\tvalue\n1\t[1]\t\"Hello\"\n", expected: `"Hello"`},
+		{name: "a.tsv", text: tsvStart + "\"C#\"\n", expected: `"C#"`},
+		{name: "a.tsv", text: tsvStart + "\"if a:\n\tb\"\n", expected: `"if a:\n\tb"`},
 		{name: "a.tsv", text: tsvStart + "\"Hello\"\n", expectedError: "needs no quotes"},
 		{name: "a.tsv", text: tsvStart + "\"Weird Al\n2\t[1]\t12\"\n", expectedError: "may be several rows"},
 		{name: "a.tsv", text: tsvStart + "12\"\n2\t[1]\t\"a, b\"\n", expectedError: "a quote as text"},

@@ -185,7 +185,7 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 			if field, hasKeys = key, true; input.dataType == schemapb.DataType_VarChar {
 				key.DataType = input.dataType
 			}
-		case slices.Contains(vectorNames, input.name) && input.mayBeBytes:
+		case slices.Contains(vectorNames, input.name) && input.mayBeBytes && input.dimension%2 == 0:
 			return nil, fmt.Errorf("infer the schema: the uint8 values of column %q may be components, or the bytes "+
 				"of 16-bit or binary vectors; create the collection first, with the vector's type and dimension", input.name)
 		case slices.Contains(vectorNames, input.name):

@@ -39,7 +39,7 @@ func TestDirectoryColumnAppliesAcrossPlainDirectories(t *testing.T) {
 func TestPartOfATableIsRefused(t *testing.T) {
 	for marker, expected := range map[string]string{
 		"_delta_log/0.json": "Delta Lake", ".hoodie/hoodie.properties": "Hudi", "metadata/v1.metadata.json": "Iceberg",
-		"data/year=1/.hoodie_partition_metadata": "Hudi", "_spark_metadata/0": "Spark stream", "metadata/notes.txt": "",
+		"data/year=1/.hoodie_partition_metadata": "Hudi", "_spark_metadata/0": "Spark stream", "metadata/00001-a-b-c-d-e.metadata.json": "Iceberg", "metadata/report.pdf.metadata.json": "",
 	} {
 		directory, store := t.TempDir(), objstore.NewMemory()
 		for _, name := range []string{"table/" + marker, "table/data/year=1/0.jsonl"} {

@@ -16,12 +16,13 @@ import (
 
 // This file refuses the table formats whose directories also hold replaced, deleted or uncommitted rows.
 
-// tableMarkers has the format of a table by the path of an entry of its directory. * stands for any text.
+// tableMarkers has the format of a table by the path.Match pattern of an entry of its directory.
 var tableMarkers = []struct{ pattern, format string }{
 	{"_delta_log", "a Delta Lake table"},
 	{".hoodie", "a Hudi table"},
 	{".hoodie_partition_metadata*", "a Hudi table"},
-	{"metadata/*.metadata.json", "an Iceberg table"},
+	{"metadata/v[0-9]*.metadata.json", "an Iceberg table"},
+	{"metadata/[0-9][0-9][0-9][0-9][0-9]-*-*-*-*-*.metadata.json", "an Iceberg table"},
 	{"_spark_metadata", "the output of a Spark stream"},
 }
 
@@ -32,6 +33,9 @@ func newTableError(markerPath, format string) error {
 
 // checkNoTableMarker takes the relative path of a file below an argument.
 func checkNoTableMarker(name string) error {
+	if strings.HasSuffix(name, ".metadata.json") {
+		return newTableError(name, "an Iceberg table")
+	}
 	for component := range strings.SplitSeq(name, "/") {
 		for _, marker := range tableMarkers {
 			if isMarker, _ := path.Match(path.Base(marker.pattern), component); isMarker {
@@ -84,17 +88,16 @@ func (i *importer) findRemoteMarker(ctx context.Context, directory, pattern stri
 	if err != nil {
 		return false, err
 	}
-	start, end, hasWildcard := strings.Cut(pattern, "*")
-	limit := 0
-	if !hasWildcard {
-		start, limit = start+"/", 1
+	start, limit := pattern+"/", 1
+	if index := strings.IndexAny(pattern, "*["); index >= 0 {
+		start, limit = pattern[:index], 0
 	}
 	objects, err := objstore.List(ctx, store, prefix+start, "", limit)
 	if errors.Is(err, objstore.ErrRejected) {
 		return false, nil
 	}
-	return slices.ContainsFunc(
-		objects,
-		func(object objstore.ObjectInfo) bool { return strings.HasSuffix(object.Key, end) },
-	), err
+	return slices.ContainsFunc(objects, func(object objstore.ObjectInfo) bool {
+		isMatch, _ := path.Match(pattern, strings.TrimPrefix(object.Key, prefix))
+		return isMatch || limit == 1
+	}), err
 }
