@@ -59,6 +59,8 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [One stopping rule](search/stopping-rule.md)
 - [Two-level ranking and training](search/two-level-ranking.md)
 - [Searches during a reassignment](search/two-codebooks.md)
+- [Removals are ordered with a replica's log](search/removal-order.md)
+- [Retained views belong to the node](search/retained-views.md)
 
 ## The log and stored data
 
@@ -88,6 +90,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Batching the writes of a busy log](log/write-batching.md)
 - [The write p99 of `headline`, and the cost of resend lookups](log/write-tail-latency.md)
 - [Write stalls in a rolling restart](log/write-stalls.md)
+- [A write that meets a schema change](log/writes-across-schema-changes.md)
 
 ## The control plane and operations
 
@@ -122,6 +125,9 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Undrop](control/undrop.md)
 - [Keeping background work away from searches and the log](control/worker-scheduling.md)
 - [Zones, and the pace of recovery](control/zones.md)
+- [One cluster time, with gaps](control/cluster-time.md)
+- [How a changed secret takes effect](control/token-rotation.md)
+- [Which catalog calls the history keeps](control/unchanged-calls.md)
 
 ## The client protocol
 
@@ -136,6 +142,9 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [JSON for vectors in REST v2](protocol/rest-json.md)
 - [Users and roles](protocol/users-and-roles.md)
 - [One model of values](protocol/values.md)
+- [Changes, copies and readers of the record of users and roles](protocol/access-record-history.md)
+- [Logins that are not yet verified, and failed ones](protocol/failed-logins.md)
+- [A resend is looked up before it is refused](protocol/refused-resends.md)
 
 ## Measurements and checks
 
