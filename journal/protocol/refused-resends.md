@@ -60,5 +60,6 @@ A tester's script lost the responses of random writes of the real SDKs between r
 | The same with log owners and coordinators of 0.6.0, except unkeyed pymilvus, whose run ended at a refused catalog call of its setup | 195 | 0 |
 | Go behind nginx, without keys | 42 | 4, all `drop_partition` (BUG-103) |
 | Node behind nginx, without keys | 44 | 8. The log kept the last 6, which are all inserts with automatic keys. |
+| The last two again for 70 s each, Go twice, with the fix of BUG-103 | 70 and 40 | 0, and 2 inserts with automatic keys |
 
 With one proxy of 0.6.0 behind nginx, its faults still showed.
