@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -278,4 +279,19 @@ func TestDefaultNameHasTheCluster(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, strings.HasSuffix(result.Name, "Z-"+id[:8]), result.Name)
 	}
+}
+
+func TestPruneKeepsTheLastBackupAlsoIfAnEarlierOneHasALaterTime(t *testing.T) {
+	c, location := newFakeCluster(t, "A", "products"), NewLocation("", objstore.NewMemory())
+	image := makeImage(t, c.bucket)
+	image.ClusterID, image.CreationTime = c.id, time.Now().Add(time.Hour)
+	_, err := location.storeImage(t.Context(), "wrong-clock", image, c.bucket, Options{})
+	require.NoError(t, err)
+	for _, name := range []string{"second", "last"} {
+		_, err = c.createBackup(location, name)
+		require.NoError(t, err)
+	}
+	_, err = location.PruneBackups(t.Context(), PruneOptions{KeepCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{"last complete"}, listStates(t, location))
 }

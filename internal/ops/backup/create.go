@@ -32,6 +32,10 @@ func (l *Location) CreateBackup(
 	} else if !errors.Is(err, objstore.ErrNotFound) {
 		return result, err
 	}
+	orderTime, err := l.chooseOrderTime(ctx, clusterID, creationTime)
+	if err != nil {
+		return result, err
+	}
 	// These are the snapshots of an earlier creation that was killed.
 	if err := snapshots.dropSnapshots(ctx, snapshots.locationPrefix); err != nil {
 		return result, err
@@ -39,7 +43,13 @@ func (l *Location) CreateBackup(
 	defer func() { err = errors.Join(err, snapshots.releaseSnapshots(ctx)) }()
 	var copiedEarly []file
 	snapshots.storeFiles = func(ctx context.Context, files []file) error {
-		part := &descriptor{Version: descriptorVersion, CreationTime: creationTime, ClusterID: clusterID, Files: files}
+		part := &descriptor{
+			Version:      descriptorVersion,
+			CreationTime: creationTime,
+			OrderTime:    orderTime,
+			ClusterID:    clusterID,
+			Files:        files,
+		}
 		_, copied, err := l.storeFiles(ctx, name, part, bucket, options)
 		copiedEarly = append(copiedEarly, copied...)
 		return err
@@ -48,7 +58,7 @@ func (l *Location) CreateBackup(
 	if err != nil {
 		return result, err
 	}
-	image.CreationTime = creationTime
+	image.CreationTime, image.OrderTime = creationTime, orderTime
 	if result, err = l.storeImage(ctx, name, image, bucket, options); err != nil {
 		return result, err
 	}
@@ -59,6 +69,22 @@ func (l *Location) CreateBackup(
 		l.reportNotice("the backup lacks the collection %q, which was dropped during its creation", name)
 	}
 	return result, nil
+}
+
+// chooseOrderTime makes a new backup follow the others of its cluster, also if the clock of a host is wrong.
+// Otherwise a prune could keep those and delete the new one.
+func (l *Location) chooseOrderTime(
+	ctx context.Context,
+	clusterID string,
+	creationTime time.Time,
+) (orderTime time.Time, err error) {
+	summaries, err := l.ListBackups(ctx)
+	for _, summary := range summaries {
+		if summary.ClusterID == clusterID && !summary.orderTime.Before(creationTime) {
+			orderTime = summary.orderTime.Add(time.Nanosecond)
+		}
+	}
+	return orderTime, err
 }
 
 func (l *Location) storeImage(

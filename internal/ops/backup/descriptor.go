@@ -41,7 +41,9 @@ var ErrDamaged = errors.New("damaged")
 type descriptor struct {
 	Version      int       `json:"version"`
 	CreationTime time.Time `json:"creation_time"`
-	ClusterID    string    `json:"cluster_id"`
+	// OrderTime, if set, replaces CreationTime in the order of the backups, because an earlier one has a later time.
+	OrderTime time.Time `json:"order_time,omitzero"`
+	ClusterID string    `json:"cluster_id"`
 	// Generation is the lowest generation whose binaries run on the restored bucket.
 	Generation  uint32   `json:"generation"`
 	Collections []string `json:"collections"`
@@ -155,15 +157,16 @@ type Summary struct {
 	FileCount    int       `json:"file_count"`
 	SizeBytes    uint64    `json:"size_bytes"`
 
-	key   string
-	files []file
+	key       string
+	orderTime time.Time
+	files     []file
 }
 
 func (d *descriptor) summarize(name, state string) Summary {
 	return Summary{
 		Name: name, State: state, CreationTime: d.CreationTime, ClusterID: d.ClusterID, Generation: d.Generation,
 		Collections: append([]string{}, d.Collections...), FileCount: len(d.Files), SizeBytes: sumSizes(d.Files),
-		files: d.Files,
+		files: d.Files, orderTime: cmp.Or(d.OrderTime, d.CreationTime),
 	}
 }
 
@@ -210,7 +213,7 @@ func (l *Location) ListBackups(ctx context.Context) ([]Summary, error) {
 		}
 	}
 	slices.SortFunc(summaries, func(left, right Summary) int {
-		return cmp.Or(left.CreationTime.Compare(right.CreationTime), strings.Compare(left.key, right.key))
+		return cmp.Or(left.orderTime.Compare(right.orderTime), strings.Compare(left.key, right.key))
 	})
 	return summaries, nil
 }

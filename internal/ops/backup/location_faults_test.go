@@ -173,3 +173,16 @@ func TestExceededQuotaEndsACreationAndCanBePruned(t *testing.T) {
 		require.Equal(t, PruneResult{[]string{"a"}, 1, 10}, result)
 	})
 }
+
+func TestRestoreRefusesTheLeftoversOfAnotherCluster(t *testing.T) {
+	location := NewLocation("", objstore.NewMemory())
+	storeBackup(t, location, "a", 10)
+	for key, expected := range map[string]error{
+		"access": ErrBucketInUse, "call-history": ErrBucketInUse, "trim/ends/0/1": ErrBucketInUse, "access-logs/1": nil,
+	} {
+		bucket := objstore.NewMemory()
+		require.NoError(t, objstore.Create(t.Context(), bucket, key, nil, nil))
+		_, err := location.RestoreBackup(t.Context(), "a", bucket, Options{})
+		require.ErrorIs(t, err, expected, key)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,9 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
+
+// trimPrefix has the trim points of the logs, their stored ends and their request archives.
+const trimPrefix = "trim/"
 
 // ErrBucketInUse reports a bucket that a restore must not change.
 var ErrBucketInUse = errors.New("the bucket is in use")
@@ -124,19 +128,22 @@ func createRecord(ctx context.Context, bucket objstore.Store, key string, data [
 // checkRestoreTarget accepts a bucket without the objects of a cluster, or with an unfinished restore of image.
 func checkRestoreTarget(ctx context.Context, bucket objstore.Store, image *descriptor) error {
 	prefixes := []string{catalog.ClusterKey, catalog.ShadowsPrefix, catalog.LogsPrefix, catalog.ChunkCopiesPrefix}
+	// The new cluster would adopt such an object if the backup lacks it.
+	optionalKeys := slices.AppendSeq([]string{catalog.CallHistoryKey}, maps.Keys(copiedRecordKinds))
 	directory, _, err := objstore.Read(ctx, bucket, catalog.DirectoryKey)
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
 	if err != nil || !bytes.Equal(directory, image.Records[catalog.DirectoryKey]) {
-		prefixes = append(prefixes, catalog.DirectoryKey, catalog.CollectionsPrefix)
+		prefixes = append(prefixes, catalog.DirectoryKey, catalog.CollectionsPrefix, trimPrefix)
+		prefixes = append(prefixes, optionalKeys...)
 	}
 	for _, prefix := range prefixes {
 		objects, err := objstore.List(ctx, bucket, prefix, "", 1)
 		if err != nil {
 			return err
 		}
-		if len(objects) > 0 {
+		if len(objects) > 0 && (objects[0].Key == prefix || !slices.Contains(optionalKeys, prefix)) {
 			return fmt.Errorf("%w: it has the object %q of a cluster or of another restore; "+
 				"restore into an empty bucket, and start the nodes afterwards", ErrBucketInUse, objects[0].Key)
 		}

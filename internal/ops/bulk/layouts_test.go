@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/segue-db/segue/internal/dev/bulktest"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -105,4 +106,20 @@ func TestParquetVariantIsRefusedByName(t *testing.T) {
 		(&memoryService{}).importFile(t, path),
 		`column "value": no field can hold the type arrow.parquet.variant`,
 	)
+}
+
+func TestCompressedExportKeepsItsDefinition(t *testing.T) {
+	original := &memoryService{}
+	require.NoError(
+		t,
+		original.importWithOptions(t, ImportOptions{ShardCount: 7}, writeInput(t, "rows.jsonl", twoRows)),
+	)
+	path := original.exportFile(t, "rows.jsonl")
+	runOnBothStores(t, map[string]string{
+		"rows.jsonl.gz":          compressText(t, bulktest.ReadFile(t, path)),
+		"rows.jsonl.schema.json": bulktest.ReadFile(t, path+definitionSuffix),
+	}, func(service *memoryService, err error) {
+		require.NoError(t, err)
+		require.EqualValues(t, 7, service.shardCount)
+	})
 }

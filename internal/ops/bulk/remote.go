@@ -56,7 +56,8 @@ func (r *remoteFiles) listObjects(ctx context.Context, url string) ([]string, er
 	if err != nil {
 		return nil, err
 	}
-	objects, err := objstore.List(ctx, store, key, "", 0)
+	// The shorter prefix also lists the definition of a compressed export.
+	objects, err := objstore.List(ctx, store, strings.TrimSuffix(key, ".gz"), "", 0)
 	if err != nil {
 		return nil, err
 	}
@@ -95,9 +96,11 @@ func (r *remoteFiles) readRange(ctx context.Context, url string, offset int64, b
 
 // downloadObject stores an object in directory, beside the stored schema of an export, and returns its path.
 func (r *remoteFiles) downloadObject(ctx context.Context, url, directory string) (string, error) {
-	if _, hasDefinition := r.sizes[url+definitionSuffix]; hasDefinition {
-		if _, err := r.downloadObject(ctx, url+definitionSuffix, directory); err != nil {
-			return "", err
+	for _, definitionURL := range listDefinitionPaths(url) {
+		if _, exists := r.sizes[definitionURL]; exists {
+			if _, err := r.downloadObject(ctx, definitionURL, directory); err != nil {
+				return "", err
+			}
 		}
 	}
 	file, err := os.Create(filepath.Join(directory, path.Base(url)))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/ingest/vectorfile"
@@ -147,11 +148,20 @@ func openInput(paths []string, partitions []partition, options *ImportOptions) (
 	return opened, nil
 }
 
+// listDefinitionPaths returns where an export has stored the definition of a file, which may since have been compressed.
+func listDefinitionPaths(path string) []string {
+	return slices.Compact([]string{path + definitionSuffix, strings.TrimSuffix(path, ".gz") + definitionSuffix})
+}
+
 // findDefinitionPath prefers the definition beside the target of a symbolic link, where an export writes it.
 func findDefinitionPath(path string) string {
+	candidates := listDefinitionPaths(path)
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		if _, err := os.Stat(target + definitionSuffix); err == nil {
-			path = target
+		candidates = append(listDefinitionPaths(target), candidates...)
+	}
+	for _, candidate := range candidates {
+		if _, err := os.Stat(candidate); err == nil {
+			return candidate
 		}
 	}
 	return path + definitionSuffix
