@@ -15,7 +15,8 @@ func (p *process) checkStore(ctx context.Context) error {
 	monitor := p.newStoreMonitor()
 	check := func() error {
 		if err := p.store.Check(ctx); err != nil {
-			return monitor.recordProof(ctx, err)
+			_, err = monitor.confirmFailure(ctx, err)
+			return err
 		}
 		return monitor.checkMarker(ctx)
 	}

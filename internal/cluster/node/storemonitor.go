@@ -15,10 +15,10 @@ const (
 	// A running node tests the store after each outage, since a store restarts for a change of its layout.
 	minStoreTestInterval = 10 * time.Second
 	maxStoreTestInterval = 15 * time.Minute
-	// A test of a running node has testRoundCount rounds, and up to maxTestRoundCount after a failed one.
-	testRoundCount    = 4
-	maxTestRoundCount = 16
-	markerTimeout     = 30 * time.Second
+	// testRoundCount is for a running node.
+	testRoundCount         = 4
+	confirmationRoundCount = 12
+	markerTimeout          = 30 * time.Second
 )
 
 // storeMonitor keeps the proof of an unsafe store in the bucket, because a store that fails only some tests would
@@ -49,35 +49,39 @@ func (m storeMonitor) addRemedy(err error) error {
 	return fmt.Errorf("%w; correct or replace the store, and then delete the object %q", err, m.markerKey)
 }
 
-// recordProof stores testError if it shows a fault that can lose data. A listing that lags cannot, and may be transient.
-func (m storeMonitor) recordProof(ctx context.Context, testError error) error {
-	if !errors.Is(testError, objstore.ErrConditionIgnored) && !errors.Is(testError, objstore.ErrStaleObject) {
-		return testError
+// confirmFailure returns testError, and whether a further test has failed too, after which it has stored the proof.
+// One failure proves nothing lasting: the deletion of a probe also causes it. Nor does a stale or damaged response.
+func (m storeMonitor) confirmFailure(ctx context.Context, testError error) (isConfirmed bool, _ error) {
+	if !errors.Is(testError, objstore.ErrConditionIgnored) {
+		return false, testError
 	}
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
+	for round := 0; round < confirmationRoundCount && !isConfirmed && ctx.Err() == nil; round++ {
+		isConfirmed = errors.Is(objstore.CheckCreations(ctx, m.store), objstore.ErrConditionIgnored) ||
+			errors.Is(objstore.CheckConsistency(ctx, m.store), objstore.ErrConditionIgnored)
+	}
+	if !isConfirmed {
+		return false, testError
+	}
 	err := objstore.Create(ctx, m.store, m.markerKey, []byte(testError.Error()), nil)
 	if err != nil && !errors.Is(err, objstore.ErrPreconditionFailed) {
-		return fmt.Errorf("%w; storing that result has failed: %s", testError, err.Error())
+		return true, fmt.Errorf("%w; storing that result has failed: %s", testError, err.Error())
 	}
-	return m.addRemedy(testError)
+	return true, m.addRemedy(testError)
 }
 
-// testRunningStore requires two failed rounds, because the deletion of a probe by an operator also fails one.
+// testRunningStore ignores a failure that is not confirmed.
 func (m storeMonitor) testRunningStore(ctx context.Context) error {
-	if err := m.checkMarker(ctx); err != nil {
+	err := m.checkMarker(ctx)
+	if err != nil {
 		return err
 	}
-	for round, hasFailed := 0, false; round < testRoundCount || hasFailed && round < maxTestRoundCount; round++ {
-		switch err := objstore.CheckCreations(ctx, m.store); {
-		case err == nil:
-		case !errors.Is(err, objstore.ErrUnsafeStore):
-			return err
-		case hasFailed:
-			return m.recordProof(ctx, err)
-		default:
-			hasFailed = true
-		}
+	for round := 0; round < testRoundCount && err == nil; round++ {
+		err = objstore.CheckCreations(ctx, m.store)
+	}
+	if isConfirmed, err := m.confirmFailure(ctx, err); isConfirmed || !errors.Is(err, objstore.ErrUnsafeStore) {
+		return err
 	}
 	return nil
 }

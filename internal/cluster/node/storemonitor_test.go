@@ -16,12 +16,12 @@ import (
 
 // pooledStore accepts as many further creations of existing keys as faultCount has.
 type pooledStore struct {
-	*objstore.Memory
+	objstore.Store
 	faultCount atomic.Int64
 }
 
 func (s *pooledStore) Put(ctx context.Context, key string, data []byte, options objstore.PutOptions) (string, error) {
-	etag, err := s.Memory.Put(ctx, key, data, options)
+	etag, err := s.Store.Put(ctx, key, data, options)
 	if err != nil && s.faultCount.Add(-1) >= 0 {
 		return etag, nil
 	}
@@ -35,7 +35,7 @@ func TestRunningNodeStopsWhenTheStoreBecomesUnsafe(t *testing.T) {
 		maxDelay time.Duration
 	}{{1000, 1, 10 * time.Second}, {1000, 0, 16 * time.Minute}, {1, 1, 0}} {
 		bubble.RunTest(t, func(t *testing.T) {
-			store, outageCount := &pooledStore{Memory: objstore.NewMemory()}, atomic.Int64{}
+			store, outageCount := &pooledStore{Store: objstore.NewMemory()}, atomic.Int64{}
 			monitor := storeMonitor{store, catalog.FormatUnsafeMarkerKey("")}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
@@ -62,9 +62,15 @@ func TestStoreThatHasFailedATestStaysRefusedUntilTheProofIsDeleted(t *testing.T)
 	config := emulatortest.StartStore(t)
 	p := &process{config: Config{S3: config}, store: connectStore(t, config)}
 	monitor := p.newStoreMonitor()
-	require.ErrorIs(t, monitor.recordProof(t.Context(), objstore.ErrStaleRead), objstore.ErrUnsafeStore)
-	require.NoError(t, p.checkStore(t.Context()), "a listing may lag only for a while")
-	require.ErrorIs(t, monitor.recordProof(t.Context(), objstore.ErrConditionIgnored), objstore.ErrUnsafeStore)
+	for _, transient := range []error{objstore.ErrStaleRead, objstore.ErrConditionIgnored} {
+		_, err := monitor.confirmFailure(t.Context(), transient)
+		require.ErrorIs(t, err, transient)
+		require.NoError(t, p.checkStore(t.Context()))
+	}
+	faulty := &pooledStore{Store: p.store}
+	faulty.faultCount.Store(1000)
+	isConfirmed, _ := storeMonitor{faulty, monitor.markerKey}.confirmFailure(t.Context(), objstore.ErrConditionIgnored)
+	require.True(t, isConfirmed)
 	err := p.checkStore(t.Context())
 	require.ErrorIs(t, err, objstore.ErrUnsafeStore)
 	require.ErrorContains(t, err, monitor.markerKey)

@@ -26,8 +26,6 @@ var (
 	ErrConditionIgnored = fmt.Errorf("%w: it does not enforce conditional writes", ErrUnsafeStore)
 	// ErrStaleRead reports a GET or a listing that does not reflect an acknowledged PUT or DELETE.
 	ErrStaleRead = fmt.Errorf("%w: it is not strongly consistent", ErrUnsafeStore)
-	// ErrStaleObject is the ErrStaleRead of a GET.
-	ErrStaleObject = fmt.Errorf("%w: a GET does not return the last acknowledged PUT", ErrStaleRead)
 	// ErrDigestIgnored reports a store that accepts a damaged upload.
 	ErrDigestIgnored = fmt.Errorf("%w: it does not verify the checksums of uploads", ErrUnsafeStore)
 )
@@ -179,7 +177,7 @@ func expectPreconditionFailure(ctx context.Context, condition string, write writ
 func checkContent(ctx context.Context, store Store, key string, expected []byte) error {
 	stored, _, err := Read(ctx, store, key)
 	if errors.Is(err, ErrNotFound) || err == nil && !bytes.Equal(stored, expected) {
-		return fmt.Errorf("%w of %s", ErrStaleObject, key)
+		return fmt.Errorf("%w: a GET of %s does not return the last acknowledged PUT", ErrStaleRead, key)
 	}
 	return err
 }
