@@ -9,6 +9,7 @@
 **Fix.** The repeated flush has the configured size. If no output is identical, the repair flushes the untrimmed chunks below the segment's sequence again, and omits each row whose position a remaining segment has. The outputs and their tombstones replace the segment in one swap.
 
 - The tombstones reach to the flush sequence, because a merge may have dropped a replayed row together with the tombstone that covered it.
+- The task has the fields of the widest segment beside the lost one. The first version used those of the lost one, and an independent tester (a model) showed that every repair then failed after an added field. A replay that meets a corrupt input is now omitted.
 - The replay starts after the last damaged chunk, which may have deleted any earlier row.
 - With several lost segments, every identical rebuild precedes the first removal, and only the last removal replays. A file that returned after a replay would repeat its rows.
 
@@ -16,4 +17,4 @@ Lowering the flush sequence instead would store each surviving row twice, since 
 
 **Tests.** `TestRepairReplaysTheRowsOfLostSegmentsThatAMergeWrote`.
 
-**Cost.** The repair reads the keys of the shard's recent segments once per 256 chunks. It fails, and keeps the segment, if the replay fails or its worker runs 0.6.0.
+**Cost.** The repair reads the keys of the shard's recent segments once per 256 chunks. It fails, and keeps the segment, if the replay fails otherwise or its worker runs 0.6.0.

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -105,7 +107,11 @@ func (a *Auditor) removeSegment(
 			return catalog.ListSegmentFiles(lost), nil
 		}
 		replayed, err := a.replayRows(ctx, records, shardID, contents, lost)
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), format.ErrCorrupt.Error()) {
+			// No repetition would succeed, and the collection is unreadable until the segment is gone.
+			a.cluster.Logger.Warn("removing a segment without a replay", "segment", segmentID, "error", err)
+			return catalog.ListSegmentFiles(lost), nil
+		} else if err != nil {
 			return nil, fmt.Errorf("write the rows of segment %s again from the log: %w", segmentID, err)
 		}
 		var rowCount uint64

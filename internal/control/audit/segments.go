@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -117,8 +118,15 @@ func (a *Auditor) replayRows(
 		// That chunk may have deleted any earlier row.
 		from = max(from, fault.Sequence+1)
 	}
+	// The task needs the fields of each segment that it reads, and a snapshot's record can lack any others.
+	widest := slices.MaxFunc(
+		append(slices.Clone(contents.GetSegments()), lost),
+		func(left, right *seguepb.Segment) int {
+			return cmp.Compare(left.GetAddedFieldCount(), right.GetAddedFieldCount())
+		},
+	)
+	collection := restrictToSegment(records.Collection, widest)
 	// Without codebooks, the task builds no index.
-	collection := restrictToSegment(records.Collection, lost)
 	collection.Codebooks = nil
 	for ; from < end; from += maxReplayChunkCount {
 		stored := slices.DeleteFunc(slices.Clone(contents.GetSegments()), func(segment *seguepb.Segment) bool {

@@ -199,6 +199,8 @@ func TestRepairReplaysTheRowsOfLostSegmentsThatAMergeWrote(t *testing.T) {
 				merged, snapshotRows := c.getContents(1, 1).GetSegments(), maps.Clone(c.expected[1])
 				require.Greater(t, len(merged), lostCount)
 				c.createSnapshot("backup", "c")
+				// The later segment then has a field that the lost ones and the snapshot lack.
+				require.NoError(t, c.removeRows(t.Context(), partitionCreation))
 				c.writeChunk(1, makeKeys(20, 5), record.Delete)
 				c.writeChunk(1, makeKeys(30, 5), record.Upsert)
 				for _, segment := range merged[len(merged)-lostCount:] {
