@@ -129,6 +129,43 @@ func (DatabaseChange) EnumDescriptor() ([]byte, []int) {
 	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
 }
 
+// The call is in the metadata.
+type ResendCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResendCheck) Reset() {
+	*x = ResendCheck{}
+	mi := &file_seguepb_control_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResendCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResendCheck) ProtoMessage() {}
+
+func (x *ResendCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResendCheck.ProtoReflect.Descriptor instead.
+func (*ResendCheck) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
+}
+
 type ClockRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -142,7 +179,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[0]
+	mi := &file_seguepb_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +191,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[0]
+	mi := &file_seguepb_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +204,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{0}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ClockRequest) GetNodeId() string {
@@ -205,7 +242,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[1]
+	mi := &file_seguepb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +254,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[1]
+	mi := &file_seguepb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +267,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{1}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClockResponse) GetEpoch() uint64 {
@@ -273,7 +310,7 @@ type ClusterTime struct {
 
 func (x *ClusterTime) Reset() {
 	*x = ClusterTime{}
-	mi := &file_seguepb_control_proto_msgTypes[2]
+	mi := &file_seguepb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +322,7 @@ func (x *ClusterTime) String() string {
 func (*ClusterTime) ProtoMessage() {}
 
 func (x *ClusterTime) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[2]
+	mi := &file_seguepb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +335,7 @@ func (x *ClusterTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterTime.ProtoReflect.Descriptor instead.
 func (*ClusterTime) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{2}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterTime) GetUnixMs() int64 {
@@ -328,7 +365,7 @@ type ClockGap struct {
 
 func (x *ClockGap) Reset() {
 	*x = ClockGap{}
-	mi := &file_seguepb_control_proto_msgTypes[3]
+	mi := &file_seguepb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +377,7 @@ func (x *ClockGap) String() string {
 func (*ClockGap) ProtoMessage() {}
 
 func (x *ClockGap) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[3]
+	mi := &file_seguepb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +390,7 @@ func (x *ClockGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
 func (*ClockGap) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{3}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClockGap) GetEndUnixMs() int64 {
@@ -387,7 +424,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_seguepb_control_proto_msgTypes[4]
+	mi := &file_seguepb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +436,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[4]
+	mi := &file_seguepb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +449,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{4}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRange) GetMin() uint32 {
@@ -459,7 +496,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_seguepb_control_proto_msgTypes[5]
+	mi := &file_seguepb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +508,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[5]
+	mi := &file_seguepb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +521,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{5}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRegistration) GetId() string {
@@ -644,7 +681,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +693,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[6]
+	mi := &file_seguepb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +706,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{6}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeReport) GetRegistration() *NodeRegistration {
@@ -889,7 +926,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +938,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[7]
+	mi := &file_seguepb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +951,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{7}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RequestCounts) GetTotalCount() uint64 {
@@ -967,7 +1004,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1016,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1029,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaReport) GetCollectionId() uint64 {
@@ -1099,7 +1136,7 @@ type RunningIterations struct {
 
 func (x *RunningIterations) Reset() {
 	*x = RunningIterations{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1148,7 @@ func (x *RunningIterations) String() string {
 func (*RunningIterations) ProtoMessage() {}
 
 func (x *RunningIterations) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1161,7 @@ func (x *RunningIterations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningIterations.ProtoReflect.Descriptor instead.
 func (*RunningIterations) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunningIterations) GetViews() []*RetainedView {
@@ -1152,7 +1189,7 @@ type RetainedView struct {
 
 func (x *RetainedView) Reset() {
 	*x = RetainedView{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1201,7 @@ func (x *RetainedView) String() string {
 func (*RetainedView) ProtoMessage() {}
 
 func (x *RetainedView) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1214,7 @@ func (x *RetainedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedView.ProtoReflect.Descriptor instead.
 func (*RetainedView) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainedView) GetId() uint64 {
@@ -1234,7 +1271,7 @@ type NodeDirective struct {
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1283,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1296,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1403,7 +1440,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1452,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1465,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1496,7 +1533,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1545,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1558,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1546,7 +1583,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1595,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1608,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1625,7 +1662,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1674,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1687,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -1721,7 +1758,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1770,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1783,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -1831,7 +1868,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1880,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1893,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -1883,7 +1920,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1932,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1945,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -1933,7 +1970,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +1982,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +1995,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 type CreateCollectionRequest struct {
@@ -1976,7 +2013,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2025,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2038,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2065,7 +2102,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2114,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2127,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2144,7 +2181,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2193,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2206,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2194,7 +2231,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2243,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2256,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2262,7 +2299,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2311,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2324,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2328,7 +2365,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2377,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2390,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2373,7 +2410,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2422,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2435,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2416,7 +2453,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2465,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2478,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 type CollectionRequest struct {
@@ -2453,7 +2490,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2502,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2515,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2501,7 +2538,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2550,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2563,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2572,7 +2609,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2621,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2634,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2674,7 +2711,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2723,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2736,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2748,7 +2785,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2797,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2810,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2798,7 +2835,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2847,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2860,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -2867,7 +2904,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2916,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2929,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -2929,7 +2966,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +2978,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +2991,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -2989,7 +3026,8 @@ var File_seguepb_control_proto protoreflect.FileDescriptor
 
 const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\x1a\x14seguepb/recall.proto\"c\n" +
+	"\x15seguepb/control.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\x1a\x11seguepb/log.proto\x1a\x14seguepb/recall.proto\"\r\n" +
+	"\vResendCheck\"c\n" +
 	"\fClockRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -3306,7 +3344,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0eDatabaseChange\x12\x19\n" +
 	"\x15DATABASE_CHANGE_ALTER\x10\x00\x12\x1a\n" +
 	"\x16DATABASE_CHANGE_CREATE\x10\x01\x12\x18\n" +
-	"\x14DATABASE_CHANGE_DROP\x10\x022\xf9\x06\n" +
+	"\x14DATABASE_CHANGE_DROP\x10\x022\xb2\a\n" +
 	"\vCoordinator\x123\n" +
 	"\x04Sync\x12\x11.segue.NodeReport\x1a\x14.segue.NodeDirective(\x010\x01\x12<\n" +
 	"\rAcquireBudget\x12\x14.segue.BudgetRequest\x1a\x15.segue.BudgetResponse\x12H\n" +
@@ -3314,7 +3352,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0fAlterCollection\x12\x1d.segue.AlterCollectionRequest\x1a\x14.segue.CatalogChange\x12D\n" +
 	"\x0eDropCollection\x12\x1c.segue.DropCollectionRequest\x1a\x14.segue.CatalogChange\x128\n" +
 	"\bSetAlias\x12\x16.segue.SetAliasRequest\x1a\x14.segue.CatalogChange\x12D\n" +
-	"\x0eChangeDatabase\x12\x1c.segue.ChangeDatabaseRequest\x1a\x14.segue.CatalogChange\x12E\n" +
+	"\x0eChangeDatabase\x12\x1c.segue.ChangeDatabaseRequest\x1a\x14.segue.CatalogChange\x127\n" +
+	"\vCheckResend\x12\x12.segue.ResendCheck\x1a\x14.segue.CatalogChange\x12E\n" +
 	"\x0fConfirmDelivery\x12\x15.segue.DeliveryNotice\x1a\x1b.segue.DeliveryConfirmation\x12C\n" +
 	"\x0fFlushCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12E\n" +
 	"\x11CompactCollection\x12\x18.segue.CollectionRequest\x1a\x16.segue.CollectionState\x12F\n" +
@@ -3335,160 +3374,163 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
-	(*ClockRequest)(nil),            // 2: segue.ClockRequest
-	(*ClockResponse)(nil),           // 3: segue.ClockResponse
-	(*ClusterTime)(nil),             // 4: segue.ClusterTime
-	(*ClockGap)(nil),                // 5: segue.ClockGap
-	(*VersionRange)(nil),            // 6: segue.VersionRange
-	(*NodeRegistration)(nil),        // 7: segue.NodeRegistration
-	(*NodeReport)(nil),              // 8: segue.NodeReport
-	(*RequestCounts)(nil),           // 9: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 10: segue.ReplicaReport
-	(*RunningIterations)(nil),       // 11: segue.RunningIterations
-	(*RetainedView)(nil),            // 12: segue.RetainedView
-	(*NodeDirective)(nil),           // 13: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 14: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 15: segue.FilterUses
-	(*FilterUse)(nil),               // 16: segue.FilterUse
-	(*Routing)(nil),                 // 17: segue.Routing
-	(*CollectionRoute)(nil),         // 18: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 19: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 20: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 21: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 22: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 23: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 24: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 25: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 26: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 27: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 28: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 29: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 30: segue.CollectionRequest
-	(*CollectionState)(nil),         // 31: segue.CollectionState
-	(*Assignment)(nil),              // 32: segue.Assignment
-	(*BucketProgress)(nil),          // 33: segue.BucketProgress
-	(*GraceTimes)(nil),              // 34: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 35: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 36: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 37: segue.DrainRecord
-	nil,                             // 38: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 39: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 40: segue.NodeReport.FilterUsesEntry
-	nil,                             // 41: segue.RequestCounts.CallCountsEntry
-	nil,                             // 42: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 43: segue.Routing.AliasesEntry
-	nil,                             // 44: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 45: segue.Routing.DatabasesEntry
-	nil,                             // 46: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 47: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 48: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 49: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 50: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 51: segue.GraceTimes.CollectionsEntry
-	nil,                             // 52: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 53: segue.LogReport
-	(*RecallAudit)(nil),             // 54: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 55: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 56: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 57: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 58: segue.CollectionRecord
-	(*Manifest)(nil),                // 59: segue.Manifest
-	(*PathStep)(nil),                // 60: segue.PathStep
-	(*Schema)(nil),                  // 61: segue.Schema
-	(*SchemaChange)(nil),            // 62: segue.SchemaChange
-	(*Segment)(nil),                 // 63: segue.Segment
-	(*Shard)(nil),                   // 64: segue.Shard
-	(*Database)(nil),                // 65: segue.Database
-	(Metric)(0),                     // 66: segue.Metric
+	(*ResendCheck)(nil),             // 2: segue.ResendCheck
+	(*ClockRequest)(nil),            // 3: segue.ClockRequest
+	(*ClockResponse)(nil),           // 4: segue.ClockResponse
+	(*ClusterTime)(nil),             // 5: segue.ClusterTime
+	(*ClockGap)(nil),                // 6: segue.ClockGap
+	(*VersionRange)(nil),            // 7: segue.VersionRange
+	(*NodeRegistration)(nil),        // 8: segue.NodeRegistration
+	(*NodeReport)(nil),              // 9: segue.NodeReport
+	(*RequestCounts)(nil),           // 10: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 11: segue.ReplicaReport
+	(*RunningIterations)(nil),       // 12: segue.RunningIterations
+	(*RetainedView)(nil),            // 13: segue.RetainedView
+	(*NodeDirective)(nil),           // 14: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 15: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 16: segue.FilterUses
+	(*FilterUse)(nil),               // 17: segue.FilterUse
+	(*Routing)(nil),                 // 18: segue.Routing
+	(*CollectionRoute)(nil),         // 19: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 20: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 21: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 22: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 23: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 24: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 25: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 26: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 27: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 28: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 29: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 30: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 31: segue.CollectionRequest
+	(*CollectionState)(nil),         // 32: segue.CollectionState
+	(*Assignment)(nil),              // 33: segue.Assignment
+	(*BucketProgress)(nil),          // 34: segue.BucketProgress
+	(*GraceTimes)(nil),              // 35: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 36: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 37: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 38: segue.DrainRecord
+	nil,                             // 39: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 40: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 41: segue.NodeReport.FilterUsesEntry
+	nil,                             // 42: segue.RequestCounts.CallCountsEntry
+	nil,                             // 43: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 44: segue.Routing.AliasesEntry
+	nil,                             // 45: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 46: segue.Routing.DatabasesEntry
+	nil,                             // 47: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 48: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 49: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 50: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 51: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 52: segue.GraceTimes.CollectionsEntry
+	nil,                             // 53: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 54: segue.LogReport
+	(*RecallAudit)(nil),             // 55: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 56: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 57: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 58: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 59: segue.CollectionRecord
+	(*Manifest)(nil),                // 60: segue.Manifest
+	(*PathStep)(nil),                // 61: segue.PathStep
+	(*Schema)(nil),                  // 62: segue.Schema
+	(*SchemaChange)(nil),            // 63: segue.SchemaChange
+	(*Segment)(nil),                 // 64: segue.Segment
+	(*Shard)(nil),                   // 65: segue.Shard
+	(*Database)(nil),                // 66: segue.Database
+	(Metric)(0),                     // 67: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
-	4,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
-	5,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	38, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	39, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
-	7,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	10, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	53, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	40, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	36, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	54, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	55, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	9,  // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	41, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	42, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	11, // 14: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
-	12, // 15: segue.RunningIterations.views:type_name -> segue.RetainedView
-	56, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	57, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	14, // 18: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	17, // 19: segue.NodeDirective.routing:type_name -> segue.Routing
-	55, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	58, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	59, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	15, // 23: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	16, // 24: segue.FilterUses.uses:type_name -> segue.FilterUse
+	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
+	6,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
+	39, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	40, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
+	11, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	54, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	41, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	37, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	55, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	56, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	10, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	42, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	43, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	12, // 14: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
+	13, // 15: segue.RunningIterations.views:type_name -> segue.RetainedView
+	57, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	58, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	15, // 18: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	18, // 19: segue.NodeDirective.routing:type_name -> segue.Routing
+	56, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	59, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	60, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	16, // 23: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	17, // 24: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 25: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	60, // 26: segue.FilterUse.path:type_name -> segue.PathStep
-	18, // 27: segue.Routing.collections:type_name -> segue.CollectionRoute
-	43, // 28: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	44, // 29: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	45, // 30: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	58, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	19, // 32: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	61, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	46, // 34: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	47, // 35: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	48, // 36: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	62, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	61, // 26: segue.FilterUse.path:type_name -> segue.PathStep
+	19, // 27: segue.Routing.collections:type_name -> segue.CollectionRoute
+	44, // 28: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	45, // 29: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	46, // 30: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	59, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	20, // 32: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	62, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	47, // 34: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	48, // 35: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	49, // 36: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	63, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
 	1,  // 38: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	49, // 39: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	63, // 40: segue.CollectionState.segments:type_name -> segue.Segment
-	36, // 41: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	37, // 42: segue.Assignment.drains:type_name -> segue.DrainRecord
-	50, // 43: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	51, // 44: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	52, // 45: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	64, // 46: segue.ShardAssignment.shard:type_name -> segue.Shard
-	7,  // 47: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	6,  // 48: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	6,  // 49: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	15, // 50: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	9,  // 51: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	65, // 52: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	66, // 53: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	35, // 54: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	8,  // 55: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	20, // 56: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	22, // 57: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	23, // 58: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	24, // 59: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	25, // 60: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	26, // 61: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	28, // 62: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	30, // 63: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	30, // 64: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	30, // 65: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	30, // 66: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	2,  // 67: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	13, // 68: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	21, // 69: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	27, // 70: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	27, // 71: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	27, // 72: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	27, // 73: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	27, // 74: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	29, // 75: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	31, // 76: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	31, // 77: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	31, // 78: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	58, // 79: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	3,  // 80: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	68, // [68:81] is the sub-list for method output_type
-	55, // [55:68] is the sub-list for method input_type
+	50, // 39: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	64, // 40: segue.CollectionState.segments:type_name -> segue.Segment
+	37, // 41: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	38, // 42: segue.Assignment.drains:type_name -> segue.DrainRecord
+	51, // 43: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	52, // 44: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	53, // 45: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	65, // 46: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 47: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 48: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 49: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	16, // 50: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	10, // 51: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	66, // 52: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	67, // 53: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	36, // 54: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 55: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	21, // 56: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	23, // 57: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	24, // 58: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	25, // 59: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	26, // 60: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	27, // 61: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 62: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	29, // 63: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	31, // 64: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	31, // 65: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	31, // 66: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	31, // 67: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 68: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	14, // 69: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	22, // 70: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	28, // 71: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	28, // 72: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	28, // 73: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	28, // 74: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	28, // 75: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	28, // 76: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	30, // 77: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	32, // 78: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	32, // 79: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	32, // 80: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	59, // 81: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 82: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	69, // [69:83] is the sub-list for method output_type
+	55, // [55:69] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name
@@ -3504,16 +3546,16 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_filter_proto_init()
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
-	file_seguepb_control_proto_msgTypes[6].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[12].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[30].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[7].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

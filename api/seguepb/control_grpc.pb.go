@@ -26,6 +26,7 @@ const (
 	Coordinator_DropCollection_FullMethodName      = "/segue.Coordinator/DropCollection"
 	Coordinator_SetAlias_FullMethodName            = "/segue.Coordinator/SetAlias"
 	Coordinator_ChangeDatabase_FullMethodName      = "/segue.Coordinator/ChangeDatabase"
+	Coordinator_CheckResend_FullMethodName         = "/segue.Coordinator/CheckResend"
 	Coordinator_ConfirmDelivery_FullMethodName     = "/segue.Coordinator/ConfirmDelivery"
 	Coordinator_FlushCollection_FullMethodName     = "/segue.Coordinator/FlushCollection"
 	Coordinator_CompactCollection_FullMethodName   = "/segue.Coordinator/CompactCollection"
@@ -50,6 +51,8 @@ type CoordinatorClient interface {
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*CatalogChange, error)
 	ChangeDatabase(ctx context.Context, in *ChangeDatabaseRequest, opts ...grpc.CallOption) (*CatalogChange, error)
+	// Fails with UNKNOWN if the CallHistory has a call that this one may repeat. A leader up to 0.6.0 lacks it.
+	CheckResend(ctx context.Context, in *ResendCheck, opts ...grpc.CallOption) (*CatalogChange, error)
 	// Removes a call from the CallHistory, and returns when that is stored.
 	ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
@@ -144,6 +147,16 @@ func (c *coordinatorClient) ChangeDatabase(ctx context.Context, in *ChangeDataba
 	return out, nil
 }
 
+func (c *coordinatorClient) CheckResend(ctx context.Context, in *ResendCheck, opts ...grpc.CallOption) (*CatalogChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogChange)
+	err := c.cc.Invoke(ctx, Coordinator_CheckResend_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ConfirmDelivery(ctx context.Context, in *DeliveryNotice, opts ...grpc.CallOption) (*DeliveryConfirmation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeliveryConfirmation)
@@ -220,6 +233,8 @@ type CoordinatorServer interface {
 	DropCollection(context.Context, *DropCollectionRequest) (*CatalogChange, error)
 	SetAlias(context.Context, *SetAliasRequest) (*CatalogChange, error)
 	ChangeDatabase(context.Context, *ChangeDatabaseRequest) (*CatalogChange, error)
+	// Fails with UNKNOWN if the CallHistory has a call that this one may repeat. A leader up to 0.6.0 lacks it.
+	CheckResend(context.Context, *ResendCheck) (*CatalogChange, error)
 	// Removes a call from the CallHistory, and returns when that is stored.
 	ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error)
 	// Returns when every write acknowledged before the call is in a segment.
@@ -261,6 +276,9 @@ func (UnimplementedCoordinatorServer) SetAlias(context.Context, *SetAliasRequest
 }
 func (UnimplementedCoordinatorServer) ChangeDatabase(context.Context, *ChangeDatabaseRequest) (*CatalogChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeDatabase not implemented")
+}
+func (UnimplementedCoordinatorServer) CheckResend(context.Context, *ResendCheck) (*CatalogChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckResend not implemented")
 }
 func (UnimplementedCoordinatorServer) ConfirmDelivery(context.Context, *DeliveryNotice) (*DeliveryConfirmation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDelivery not implemented")
@@ -416,6 +434,24 @@ func _Coordinator_ChangeDatabase_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_CheckResend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResendCheck)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CheckResend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CheckResend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CheckResend(ctx, req.(*ResendCheck))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ConfirmDelivery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeliveryNotice)
 	if err := dec(in); err != nil {
@@ -554,6 +590,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeDatabase",
 			Handler:    _Coordinator_ChangeDatabase_Handler,
+		},
+		{
+			MethodName: "CheckResend",
+			Handler:    _Coordinator_CheckResend_Handler,
 		},
 		{
 			MethodName: "ConfirmDelivery",

@@ -169,3 +169,21 @@ func TestEqualCatalogCallsWithoutALostResponseAllApply(t *testing.T) {
 	require.NoError(t, c.sendDrop(c.dialProxy(0), "items", sdkProfiles["go"].firstHeaders...))
 	require.False(t, items.isListed())
 }
+
+func TestAppliedCatalogCallIsNotReportedAsRefusedAfterItsNameIsGone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, makeMinimalConfig())
+	c.createCollection("items", 1)
+	request := &milvuspb.ReleaseCollectionRequest{CollectionName: "items"}
+	_, err := milvuspb.NewMilvusServiceClient(c.dialProxy(0, withLostResponse)).ReleaseCollection(c.ctx, request)
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	require.NoError(t, c.sendDrop(c.dialProxy(0), "items"))
+
+	client := milvuspb.NewMilvusServiceClient(c.dialProxy(0))
+	result, err := client.ReleaseCollection(c.ctx, request)
+	require.Contains(t, fmt.Sprint(result.GetReason(), err), "may be the resend")
+	// The application repeats the call.
+	result, err = client.ReleaseCollection(c.ctx, request)
+	require.NoError(t, err)
+	require.EqualValues(t, 100, result.GetCode())
+}

@@ -399,3 +399,21 @@ func (c *coordinator) ConfirmDelivery(
 		return &seguepb.DeliveryConfirmation{}, history.storeCalls(storeContext)
 	})
 }
+
+// CheckResend implements seguepb.CoordinatorServer.
+func (c *coordinator) CheckResend(ctx context.Context, _ *seguepb.ResendCheck) (*seguepb.CatalogChange, error) {
+	return callLeader(ctx, c, func(ctx context.Context, t *term) (*seguepb.CatalogChange, error) {
+		history := t.editor.history
+		return &seguepb.CatalogChange{}, t.editor.runCall(ctx, callTarget{}, func(ctx context.Context) error {
+			if err := history.loadCalls(ctx); err != nil {
+				return err
+			}
+			history.mutex.Lock()
+			defer history.mutex.Unlock()
+			if attempts := history.listEarlierAttemptsLocked(ctx); len(attempts) > 0 {
+				return overtakenAttemptError{attempts[0]}
+			}
+			return nil
+		})
+	})
+}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 
@@ -50,7 +52,11 @@ func getClientCall(ctx context.Context) *clientCall {
 
 // interceptCatalogCalls returns the interceptor of config, with a clientCall for each method that is not short.
 // sendNotice tells the leader that a call will not be resent, and may block.
-func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) grpc.UnaryServerInterceptor {
+func interceptCatalogCalls(
+	config unary.Config,
+	sendNotice func(callID uint64),
+	checkResend func(context.Context) error,
+) grpc.UnaryServerInterceptor {
 	confirmDelivery := func(call *clientCall) {
 		if call.accessCall.MayBeStored() {
 			call.accessCall.ConfirmDelivery()
@@ -72,6 +78,9 @@ func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) 
 		}
 		call.accessCall.Call = call.Call
 		callContext := access.WithCall(context.WithValue(ctx, clientCallKey{}, call), &call.accessCall)
+		if !call.IsFirstAttempt && slices.Contains(nameDependentChanges, path.Base(info.FullMethod)) {
+			handler = checkResendIfNotFound(handler, checkResend)
+		}
 		response, err := config.Interceptor(callContext, request, info, handler)
 		if call.accessCall.MayBeStored() {
 			call.isSent, call.equalCallIDs = true, call.accessCall.EqualIDs
@@ -85,6 +94,32 @@ func interceptCatalogCalls(config unary.Config, sendNotice func(callID uint64)) 
 		// The hash of a Node call matches no new call, so it stays recorded, in case a load balancer sends the ACK.
 		if call.headers.NodeCallKey == "" {
 			unary.RunAfterDelivery(ctx, func() { confirmDelivery(call) })
+		}
+		return response, err
+	}
+}
+
+// nameDependentChanges are the catalog changes that fail for an absent name. Loads are omitted, because they must not
+// depend on the leader.
+var nameDependentChanges = []string{
+	"CreatePartition", "DropPartition", "AddCollectionField", "AlterCollection", "RenameCollection", "CreateIndex",
+	"DropIndex", "ReleaseCollection", "ReleasePartitions", "CreateAlias", "AlterAlias",
+}
+
+// checkResendIfNotFound keeps handler from reporting an absent name for a call whose first attempt may have been
+// applied before that name was removed.
+func checkResendIfNotFound(handler grpc.UnaryHandler, checkResend func(context.Context) error) grpc.UnaryHandler {
+	return func(ctx context.Context, request any) (any, error) {
+		response, err := handler(ctx, request)
+		if errors.Is(err, milvusapi.ErrCollectionNotFound) || errors.Is(err, milvusapi.ErrAliasNotFound) ||
+			errors.Is(err, milvusapi.ErrPartitionNotFound) {
+			// Any other error is that of a leader without the method.
+			if err := checkResend(
+				ctx,
+			); errors.Is(err, milvusapi.ErrOutcomeUnknown) ||
+				errors.Is(err, milvusapi.ErrUnavailable) {
+				return nil, err
+			}
 		}
 		return response, err
 	}
