@@ -1,0 +1,13 @@
+# BUG-2023: a multipart chunk replaced a fence on MinIO pools
+
+**Finder.** An independent tester (a model) of real stores and services.
+
+**Symptom.** After the addition of a second pool, a paused owner's upload overwrote its successor's fence.
+
+**Cause.** MinIO evaluates the condition in one pool. The probe lacked that order of requests, and ran only once.
+
+**Fix.** **Partly fixed.** The probe has the order of a takeover, and expires with each outage of the store. An upload reads its key before it completes. Log nodes repeat the race of creations, and exit on an unsafe store. A takeover between the store's change and that exit can still damage a log. See [the decision](../log/unsafe-store.md).
+
+**Test.** `TestMultipartUploadsAreUnusedIfTheirConditionOverlooksAPut`, `TestProbeOfMultipartUploadsExpiresWithAnOutage`, `TestRunningNodeStopsWhenTheStoreBecomesUnsafe`; `TestKnownBugStoreThatChangesUnnoticedReplacesAFence`.
+
+**Cost.** One GET for each chunk of 16 MiB or more. 96 small PUTs per log node every 15 minutes, and after an outage. Writes stop on such a store.
