@@ -1,6 +1,7 @@
 package objstore_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/emulatortest"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -53,4 +55,34 @@ func TestMultipartUploadsAreUnusedIfTheirConditionOverlooksAPut(t *testing.T) {
 		_, err = store.Put(t.Context(), key, make([]byte, 16<<20), objstore.PutOptions{Parallel: true})
 		require.ErrorIs(t, err, objstore.ErrPreconditionFailed)
 	}
+}
+
+// The store has got a second pool without a failed request, and the fence follows the upload's last read.
+func TestKnownBugStoreThatChangesUnnoticedReplacesAFence(t *testing.T) {
+	config := emulatortest.StartStore(t)
+	direct, err := objstore.NewS3(config)
+	require.NoError(t, err)
+	target, err := url.Parse(config.Endpoint)
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	fenceErrors := make(chan error, 1)
+	relay := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && request.URL.Query().Has("uploadId") {
+			fenceErrors <- objstore.Create(request.Context(), direct, "chunk", []byte("fence"), nil)
+			// The upload's pool does not have that object.
+			_ = direct.Delete(request.Context(), "chunk")
+		}
+		forwarder.ServeHTTP(response, request)
+	}))
+	defer relay.Close()
+	config.Endpoint = relay.URL
+	store, err := objstore.NewS3(config)
+	require.NoError(t, err)
+	objstore.EnableMultipart(store)
+	var violation error
+	_, err = store.Put(t.Context(), "chunk", make([]byte, 16<<20), objstore.PutOptions{Parallel: true})
+	if err == nil && <-fenceErrors == nil {
+		violation = errors.New("both the fence and the chunk have created one key")
+	}
+	knownbug.ExpectFailure(t, "BUG-2023", violation)
 }
