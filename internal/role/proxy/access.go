@@ -21,14 +21,15 @@ import (
 
 // newGuard returns nil without tokens.
 func newGuard(env *node.Env, routes *router) *access.Guard {
+	failedLogins := promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "segue_proxy_failed_logins_total", Help: "Calls that were refused for a missing or wrong credential.",
+	})
 	guard := access.NewGuard(env.Security, env.Catalog)
 	if guard == nil {
 		return nil
 	}
 	guard.Logger = env.Logger
-	guard.OnFailedLogin = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "segue_proxy_failed_logins_total", Help: "Calls that were refused for a missing or wrong credential.",
-	}).Inc
+	guard.OnFailedLogin = failedLogins.Inc
 	// These are the kinds of node through which a user's call can have an effect.
 	connectAny := func(addresses []string) (grpc.ClientConnInterface, error) {
 		if len(addresses) == 0 {
