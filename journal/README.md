@@ -91,6 +91,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The write p99 of `headline`, and the cost of resend lookups](log/write-tail-latency.md)
 - [Write stalls in a rolling restart](log/write-stalls.md)
 - [A write that meets a schema change](log/writes-across-schema-changes.md)
+- [A store that enforces its conditions only sometimes](log/unsafe-store.md)
 
 ## The control plane and operations
 
@@ -128,6 +129,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [One cluster time, with gaps](control/cluster-time.md)
 - [How a changed secret takes effect](control/token-rotation.md)
 - [Which catalog calls the history keeps](control/unchanged-calls.md)
+- [Backups under moving names and late requests](control/backup-faults.md)
 
 ## The client protocol
 
@@ -145,6 +147,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Changes, copies and readers of the record of users and roles](protocol/access-record-history.md)
 - [Logins that are not yet verified, and failed ones](protocol/failed-logins.md)
 - [A resend is looked up before it is refused](protocol/refused-resends.md)
+- [Input files that have two readings](protocol/import-ambiguity.md)
 
 ## Measurements and checks
 
