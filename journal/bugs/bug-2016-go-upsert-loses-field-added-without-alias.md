@@ -9,3 +9,6 @@
 **Fix.** `AddPredecessors` also counts each added field of a predecessor without a dynamic field. The summaries in `name-history` keep both properties.
 
 **Tests.** `TestNameThatReturnsListsTheFieldsAddedWithoutIt`.
+
+**Regression (BUG-3022).** An independent tester (a model) of the fixes found that this also counted a field that was added before the collection took the name. After an alias moved to an equal schema, a running Go client that omitted the field got status 109 until it reconnected.
+A collection now lists such fields when it takes a name, and its successors do not count them. A name that an earlier release has given has no such list, so the refusal remains for its next move. `TestFieldAddedBeforeACollectionTookANameIsNotListedForItsSuccessors` shows it.

@@ -90,3 +90,19 @@ func TestNameThatReturnsListsTheFieldsAddedWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFieldAddedBeforeACollectionTookANameIsNotListedForItsSuccessors(t *testing.T) {
+	fields := []*seguepb.Field{{Name: "id", PrimaryKey: true}, {Name: "price", Nullable: true, AddedUnixMs: 1}}
+	first := &seguepb.CollectionRecord{Id: 1, Schema: &seguepb.Schema{Fields: fields}}
+	require.NoError(t, AddPredecessors(first, "live", nil))
+	require.Empty(t, ListAddedFields(first, "live"))
+	// This one is added after the collection has lost the name.
+	first.Schema.Fields = append(fields, &seguepb.Field{Name: "stock", Nullable: true, AddedUnixMs: 2})
+	for _, predecessor := range []*seguepb.CollectionRecord{first, newNameRelease("live", first).GetCollection()} {
+		successor := &seguepb.CollectionRecord{Id: 2, Schema: first.GetSchema()}
+		require.NoError(t, AddPredecessors(successor, "live", []*seguepb.CollectionRecord{predecessor}))
+		require.Equal(t, []string{"stock"}, ListAddedFields(successor, "live"))
+	}
+	require.NoError(t, AddPredecessors(first, "live", []*seguepb.CollectionRecord{first}))
+	require.Equal(t, []string{"stock"}, ListAddedFields(first, "live"))
+}

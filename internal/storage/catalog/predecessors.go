@@ -14,6 +14,8 @@ import (
 const (
 	previousKeysPrefix = "catalog.previous_keys."
 	addedFieldsPrefix  = "catalog.added_fields."
+	// earlyFieldsPrefix is that of the fields that were added before the collection took the name. No cache lacks them.
+	earlyFieldsPrefix = "catalog.early_fields."
 	// nameVersionPrefix is that of a counter, which a name has only with added fields.
 	nameVersionPrefix = "catalog.name_version."
 	// maxListedFieldCount bounds each list, which a successor inherits.
@@ -39,7 +41,8 @@ func getNameVersion(record *seguepb.CollectionRecord, name string) uint64 {
 // IsAttributeOfOtherName reports whether attribute describes the earlier collections of a name other than name.
 func IsAttributeOfOtherName(attribute, name string) bool {
 	for _, prefix := range []string{
-		previousKeysPrefix, addedFieldsPrefix, nameVersionPrefix, formerTargetsPrefix, schemaRevisionPrefix,
+		previousKeysPrefix, addedFieldsPrefix, earlyFieldsPrefix, nameVersionPrefix, formerTargetsPrefix,
+		schemaRevisionPrefix,
 	} {
 		if describedName, hasPrefix := strings.CutPrefix(attribute, prefix); hasPrefix {
 			return describedName != name
@@ -55,11 +58,14 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		keyNames = append(keyNames, schema.FindPrimaryKey(previous.GetSchema()).GetName())
 		keyNames = append(keyNames, ListPreviousKeys(previous, name)...)
 		inheritedNames := ListAddedFields(previous, name)
+		discardableNames := listDiscardableFields(previous)
+		earlyNames := strings.Fields(string(previous.GetAttributes()[earlyFieldsPrefix+name]))
 		for _, field := range record.GetSchema().GetFields() {
 			// RecordAddedField has listed a field only for the names that previous had at that time.
 			previousField := schema.FindFieldByName(previous.GetSchema(), field.GetName())
 			isAdded := previousField == nil || slices.Contains(inheritedNames, field.GetName()) ||
-				schema.IsAdded(previousField) && schema.FindDynamicField(previous.GetSchema()) == nil
+				slices.Contains(discardableNames, field.GetName()) &&
+					!slices.Contains(earlyNames, field.GetName())
 			if isAdded && !schema.IsHidden(field) &&
 				(field.GetNullable() || field.DefaultValue != nil || field.GetDynamic()) {
 				addedNames = append(addedNames, field.GetName())
@@ -75,10 +81,25 @@ func AddPredecessors(record *seguepb.CollectionRecord, name string, predecessors
 		record.Attributes[nameVersionPrefix+name] = strconv.AppendUint(nil, getNameVersion(record, name)+1, 10)
 	}
 	hasNewTarget := setFormerTargets(record, name, predecessors)
-	if !hasNewKey && !hasAddedFields && !hasNewTarget {
+	hasNewEarlyField := extendFieldList(record, earlyFieldsPrefix+name, listDiscardableFields(record))
+	if !hasNewKey && !hasAddedFields && !hasNewTarget && !hasNewEarlyField {
 		return ErrUnchanged
 	}
 	return nil
+}
+
+// listDiscardableFields returns the added fields, whose values an SDK with an earlier schema discards. With a dynamic
+// field it discards none.
+func listDiscardableFields(record *seguepb.CollectionRecord) (names []string) {
+	if schema.FindDynamicField(record.GetSchema()) != nil {
+		return nil
+	}
+	for _, field := range record.GetSchema().GetFields() {
+		if schema.IsAdded(field) && !schema.IsHidden(field) {
+			names = append(names, field.GetName())
+		}
+	}
+	return names
 }
 
 // RecordAddedField stores that a cached schema of each of names can lack an added field. With a dynamic field, an SDK
