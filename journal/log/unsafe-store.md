@@ -21,7 +21,7 @@ The pause exceeded the lease in each trial, so the owner had to check its term b
 | --- | --- |
 | Probe multipart uploads in the order of a takeover | Built, with 12 trials. Alone it misses a pool that is added later. |
 | Read the key before the completion | Built. With it and a repeated race, a fence was still replaced in 2 of 3 runs on a busy host, probably because the pause followed the read. |
-| Let the probe expire with each outage of the store | Built. Chunks use single PUTs until it has passed again. |
+| Let the probe expire with each outage of the store | Built. Chunks use single PUTs until it has passed again. At first each broken connection counted as an outage. MinIO closes that of a rejected PUT, so each probe ended its own validity, and no upload used parts. Now only a failed GET or a gateway error counts. |
 | Repeat 4 races after any failed request, at most every 30 s | Too late. The timeouts of an earlier pause had started that interval, and through a relay only about a tenth of the races found the fault. |
 | Repeat 16 races after an outage, at most every 10 s | Built. The log nodes exited after two more writes, and no fence was replaced, in one run. |
 | Keep serving without multipart uploads | Rejected: small chunks race too. |

@@ -84,6 +84,8 @@ func TestProbeOfMultipartUploadsExpiresWithAnOutage(t *testing.T) {
 		EnableMultipart(store)
 		// This keeps the next probe from starting.
 		store.multipart.isProbing.Store(true)
+		require.Error(t, store.finishRequest(http.MethodPut, "key", err))
+		require.True(t, store.canUseMultipart(t.Context()), "a healthy store can break the connection of a PUT")
 		require.Error(t, store.finishRequest(http.MethodGet, "key", err))
 		require.Equal(t, !isOutage, store.canUseMultipart(t.Context()))
 	}

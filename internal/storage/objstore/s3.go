@@ -173,8 +173,9 @@ func (s *S3) finishRequest(method, key string, err error) error {
 		err = ErrNotFound
 	case status != http.StatusConflict && !errors.Is(err, context.Canceled):
 		s.errorCount.Add(1)
-		if status == 0 && !errors.Is(err, context.DeadlineExceeded) ||
-			status >= http.StatusBadGateway && code != "SlowDown" {
+		// MinIO closes the connection of a rejected PUT, which can break the next request. net/http repeats only a GET.
+		isUnreachable := status == 0 && method == http.MethodGet && !errors.Is(err, context.DeadlineExceeded)
+		if isUnreachable || status >= http.StatusBadGateway && code != "SlowDown" {
 			s.outageCount.Add(1)
 		}
 	}
