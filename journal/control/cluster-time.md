@@ -33,6 +33,8 @@ The first version also granted that to a TTL that had just been set, so a leader
 ## What remains
 
 - If most clocks are wrong, reads are wrong while they are. Nothing else in the cluster knows the time.
+- If they are ahead for longer than a TTL, the stored clock follows them. After their correction, new rows are stamped with it, and expire late by that error. 0.6.0's cap of 10% prevented this, by reading.
+  An independent tester (a model) saw it once on a build with a patched clock; no live row was lost.
 - An outage of every coordinator equals a jump of every clock during their restart. As in 0.6.0, two intervals of it are trusted at once and the rest at 10%, so such a jump removes older rows that much early unless it is corrected.
   Until a real outage is trusted, rows return if the TTL is raised.
 - After a rollback to 0.6.0 and another upgrade, the time in between is a gap unless a TTL was in force. That delays purges by at most one retention.

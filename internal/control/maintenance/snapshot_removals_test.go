@@ -89,8 +89,8 @@ func TestSnapshotHasARemovalOnlyWithTheWritesThatPrecedeIt(t *testing.T) {
 				require.True(t, proto.Equal(expected, snapshot.GetCollection().GetSchema()))
 				contents := c.mirror.GetManifest(1, 1).GetSnapshots()[snapshot.GetId()]
 				require.GreaterOrEqual(t, contents.GetFlushSequence(), minFlushSequence)
-				require.GreaterOrEqual(t, snapshot.GetCollection().GetRowRemoval().GetCutoffUnixMs(),
-					snapshot.GetCreatedUnixMs()-1000*expected.GetTtlSeconds())
+				require.Equal(t, snapshot.GetCreatedUnixMs()-1000*expected.GetTtlSeconds(),
+					snapshot.GetCollection().GetRowRemoval().GetCutoffUnixMs())
 			})
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -197,6 +198,7 @@ type switchingClient struct {
 	Client
 	t         *testing.T
 	bucket    objstore.Store
+	mutex     sync.Mutex
 	directory *seguepb.Directory
 }
 
@@ -208,6 +210,8 @@ func (c *switchingClient) storeDirectory() {
 }
 
 func (c *switchingClient) CreateSnapshot(_ context.Context, name, collectionName string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	defer c.storeDirectory()
 	c.directory.Collections, c.directory.Aliases = map[string]uint64{
 		"new":       2,
