@@ -169,3 +169,4 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The shop's features at 100,000 and 10 million rows](measurements/shop-features.md)
 - [Synthetic vectors](measurements/synthetic-dataset.md)
 - [What makes the worst window](measurements/worst-window.md)
+- [What the fixes of 0.7.0 cost the main job](measurements/cost-of-fixes-in-0.7.0.md)
