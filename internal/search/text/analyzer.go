@@ -5,6 +5,7 @@ package text
 import (
 	"iter"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -18,6 +19,8 @@ const (
 	// maxCachedStems and maxCachedTokenBytes bound the memory of an Analyzer.
 	maxCachedStems      = 1 << 15
 	maxCachedTokenBytes = 32
+	// maxUnmarkedBytes exceeds the length of each exception of the stemmer.
+	maxUnmarkedBytes = 32
 )
 
 // Analyzer divides texts into terms. It is not safe for concurrent use.
@@ -136,9 +139,7 @@ func (a *Analyzer) findStem(token []byte) []byte {
 		return stem
 	}
 	word := string(token)
-	environment := snowballstem.NewEnv(word)
-	english.Stem(environment)
-	stem = []byte(environment.Current())
+	stem = computeStem(word)
 	if a.stems == nil || len(a.stems) == maxCachedStems {
 		a.stems = map[string][]byte{}
 	}
@@ -146,6 +147,25 @@ func (a *Analyzer) findStem(token []byte) []byte {
 		a.stems[word] = stem
 	}
 	return stem
+}
+
+// computeStem takes linear time. Snowball replaces each "y" that is a consonant by "Y" and back, and copies the word for
+// each replacement, so this function does both in place.
+func computeStem(word string) []byte {
+	marked, hasMark := []byte(word), false
+	// The stemmer looks up some short words before it marks them.
+	for index := 0; len(marked) > maxUnmarkedBytes && index < len(marked); index++ {
+		isFirst := index == 0 || index == 1 && marked[0] == '\''
+		if marked[index] == 'y' && (isFirst || strings.IndexByte("aeiouy", marked[index-1]) >= 0) {
+			marked[index], hasMark = 'Y', true
+		}
+	}
+	environment := snowballstem.NewEnv(string(marked))
+	english.Stem(environment)
+	if hasMark {
+		return []byte(strings.ReplaceAll(environment.Current(), "Y", "y"))
+	}
+	return []byte(environment.Current())
 }
 
 // CountTerms returns the distinct terms of text in the order of their first occurrence, each weighted by its count.
