@@ -226,9 +226,11 @@ type LogEnd struct {
 	// GetReadIndex: unless it is 0, this unflushed chunk is lost, and the caller must refuse reads.
 	DamagedSequence uint64 `protobuf:"varint,11,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
 	// WaitForRelease: unless it is 0, the nonce of an active term that states end_sequence until FinishHandover.
-	HandoverTerm  uint64 `protobuf:"fixed64,12,opt,name=handover_term,json=handoverTerm,proto3" json:"handover_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HandoverTerm uint64 `protobuf:"fixed64,12,opt,name=handover_term,json=handoverTerm,proto3" json:"handover_term,omitempty"`
+	// GetReadIndex: as in LogBatch.
+	TermFenceSequence uint64 `protobuf:"varint,20,opt,name=term_fence_sequence,json=termFenceSequence,proto3" json:"term_fence_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogEnd) Reset() {
@@ -292,6 +294,13 @@ func (x *LogEnd) GetDamagedSequence() uint64 {
 func (x *LogEnd) GetHandoverTerm() uint64 {
 	if x != nil {
 		return x.HandoverTerm
+	}
+	return 0
+}
+
+func (x *LogEnd) GetTermFenceSequence() uint64 {
+	if x != nil {
+		return x.TermFenceSequence
 	}
 	return 0
 }
@@ -1264,8 +1273,10 @@ type LogBatch struct {
 	DataPart []byte `protobuf:"bytes,11,opt,name=data_part,json=dataPart,proto3" json:"data_part,omitempty"`
 	// ReadTail with data_sizes or data_part: identifies the owner's term. Only the parts of one term belong together.
 	FenceSequence uint64 `protobuf:"varint,12,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sequence of the fence of the owner's term. An owner of 0.6.0 omits it in every message.
+	TermFenceSequence uint64 `protobuf:"varint,20,opt,name=term_fence_sequence,json=termFenceSequence,proto3" json:"term_fence_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
@@ -1343,6 +1354,13 @@ func (x *LogBatch) GetDataPart() []byte {
 func (x *LogBatch) GetFenceSequence() uint64 {
 	if x != nil {
 		return x.FenceSequence
+	}
+	return 0
+}
+
+func (x *LogBatch) GetTermFenceSequence() uint64 {
+	if x != nil {
+		return x.TermFenceSequence
 	}
 	return 0
 }
@@ -1964,14 +1982,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x10accepts_handover\x18\v \x01(\bR\x0facceptsHandover\"=\n" +
 	"\x15FinishHandoverRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x06R\x04term\"\xc9\x01\n" +
+	"\x04term\x18\x02 \x01(\x06R\x04term\"\xf9\x01\n" +
 	"\x06LogEnd\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\x1c\n" +
 	"\treleasing\x18\x02 \x01(\bR\treleasing\x12.\n" +
 	"\tdirectory\x18\n" +
 	" \x01(\v2\x10.segue.DirectoryR\tdirectory\x12)\n" +
 	"\x10damaged_sequence\x18\v \x01(\x04R\x0fdamagedSequence\x12#\n" +
-	"\rhandover_term\x18\f \x01(\x06R\fhandoverTerm\"f\n" +
+	"\rhandover_term\x18\f \x01(\x06R\fhandoverTerm\x12.\n" +
+	"\x13term_fence_sequence\x18\x14 \x01(\x04R\x11termFenceSequence\"f\n" +
 	"\x12ReadIndexesRequest\x12\x12\n" +
 	"\x04logs\x18\x01 \x03(\rR\x04logs\x12<\n" +
 	"\x0fknown_directory\x18\x02 \x01(\v2\x13.segue.RecordHeaderR\x0eknownDirectory\"b\n" +
@@ -2041,7 +2060,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12.\n" +
 	"\bselector\x18\x02 \x01(\v2\x12.segue.LogSelectorR\bselector\x12#\n" +
 	"\rfrom_sequence\x18\x03 \x01(\x04R\ffromSequence\x12!\n" +
-	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xfb\x01\n" +
+	"\fend_sequence\x18\x04 \x01(\x04R\vendSequence\"\xab\x02\n" +
 	"\bLogBatch\x12#\n" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12*\n" +
@@ -2051,7 +2070,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"data_sizes\x18\n" +
 	" \x03(\rR\tdataSizes\x12\x1b\n" +
 	"\tdata_part\x18\v \x01(\fR\bdataPart\x12%\n" +
-	"\x0efence_sequence\x18\f \x01(\x04R\rfenceSequence\"\xef\x01\n" +
+	"\x0efence_sequence\x18\f \x01(\x04R\rfenceSequence\x12.\n" +
+	"\x13term_fence_sequence\x18\x14 \x01(\x04R\x11termFenceSequence\"\xef\x01\n" +
 	"\rLogAssignment\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\rR\x03log\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12#\n" +

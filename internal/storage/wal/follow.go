@@ -24,12 +24,43 @@ const (
 	minStreamInterval = 20 * time.Millisecond
 )
 
+// Follower is one consumer of a log, over consecutive calls of Follow.
+type Follower struct {
+	client   *Client
+	selector Selector
+	fences   fenceCheck
+}
+
+// NewFollower returns a consumer of the selected records.
+func (c *Client) NewFollower(selector Selector) *Follower {
+	return &Follower{client: c, selector: selector}
+}
+
+// Follow is that of a new Follower.
+func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, deliver func(Batch) error) error {
+	return c.NewFollower(selector).Follow(ctx, from, deliver)
+}
+
 // Follow calls deliver with the selected records from sequence from on, in order and each once,
 // until ctx ends or deliver fails. It also calls deliver when only the end advances, and once if from
 // is already the end. deliver runs on the caller's goroutine and delays no other consumer. Follow
 // outlasts failures of the owner and the bucket. It returns a *TrimmedError if the next chunk is no
-// longer available, and a *DamagedError while the log refuses reads.
-func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, deliver func(Batch) error) error {
+// longer available, a *DamagedError while the log refuses reads, and a *ReplacedError.
+func (f *Follower) Follow(ctx context.Context, from uint64, deliverBatch func(Batch) error) error {
+	c, selector := f.client, f.selector
+	if from = max(from, firstSequence); from != f.fences.end {
+		f.fences = fenceCheck{start: from, end: from}
+	}
+	deliver := func(batch Batch) error {
+		err := f.fences.checkFence(selector.Log, batch.fenceSequence)
+		if err == nil {
+			err = deliverBatch(batch)
+		}
+		if err == nil {
+			f.fences.recordBatch(batch)
+		}
+		return err
+	}
 	feed := &c.getLog(selector.Log).feed
 	if feed.checkDamage() != nil {
 		// Without a subscriber, nothing else would notice the repair.
@@ -40,7 +71,7 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 	consumer := feed.addSubscriber(&seguepb.LogSelector{CollectionId: selector.CollectionID, Range: selector.Range})
 	defer feed.removeSubscriber(consumer)
 
-	next := max(from, firstSequence)
+	next := from
 	// idleSequence is the start, until an empty batch has shown that nothing follows it.
 	idleSequence := next
 	// overdueEnd is a known end whose push has timed out.
@@ -52,6 +83,9 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 			return err
 		}
 		pushed, knownEnd, streaming := feed.takeBatch(consumer)
+		if err := f.fences.checkFence(selector.Log, consumer.statedFence.Load()); err != nil {
+			return err
+		}
 		readEnd := max(pushed.from, overdueEnd)
 		if pushed.EndSequence == 0 && (!streaming || feed.log.route.Load().unresponsive.Load()) {
 			readEnd = knownEnd
@@ -108,7 +142,9 @@ type pushedBatch struct {
 type subscriber struct {
 	selector *seguepb.LogSelector
 	signal   chan struct{}
-	pending  pushedBatch
+	// statedFence is the fence of the latest owner that has answered since the start of the call, or 0.
+	statedFence atomic.Uint64
+	pending     pushedBatch
 	// takenBytes is the size of the batch that is being delivered.
 	takenBytes int
 	// streaming is set while an open stream includes the selector.
@@ -194,6 +230,17 @@ func (f *feed) announceEnd(end uint64) {
 	if end > f.knownEnd {
 		f.knownEnd = end
 		for _, consumer := range f.subscribers {
+			syncutil.Notify(consumer.signal)
+		}
+	}
+}
+
+// announceFence tells the subscribers of the fence of an owner that has stated a read index. It ignores 0.
+func (f *feed) announceFence(sequence uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, consumer := range f.subscribers {
+		if sequence != 0 && consumer.statedFence.Swap(sequence) != sequence {
 			syncutil.Notify(consumer.signal)
 		}
 	}
@@ -286,7 +333,8 @@ func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch)
 		}
 		pending := &consumer.pending
 		previousBytes := pending.byteCount
-		if pending.EndSequence != batch.FromSequence || pending.byteCount > maxSubscriberBytes {
+		if pending.EndSequence != batch.FromSequence || pending.byteCount > maxSubscriberBytes ||
+			pending.fenceSequence != batch.TermFenceSequence {
 			*pending = pushedBatch{from: batch.FromSequence}
 		}
 		for _, entry := range selectEntries(batch.Records, consumer.selector) {
@@ -298,7 +346,8 @@ func (f *feed) distributeBatch(consumers []*subscriber, batch *seguepb.LogBatch)
 		}
 		freeBytes -= int64(pending.byteCount - previousBytes)
 		f.pushedBytes.Add(int64(pending.byteCount - previousBytes))
-		pending.EndSequence = batch.EndSequence
+		pending.EndSequence, pending.fenceSequence = batch.EndSequence, batch.TermFenceSequence
+		consumer.statedFence.Store(batch.TermFenceSequence)
 		consumer.streaming = true
 		syncutil.Notify(consumer.signal)
 	}

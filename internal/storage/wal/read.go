@@ -45,7 +45,7 @@ func (c *Client) ReadRange(ctx context.Context, selector Selector, from, end uin
 		batchCtx, releaseBatch := context.WithCancel(ctx)
 		batch, err := log.readBatch(batchCtx, selection, from, end)
 		if err == nil {
-			err = deliver(Batch{selectEntries(batch.Records, selection), batch.EndSequence})
+			err = deliver(Batch{selectEntries(batch.Records, selection), batch.EndSequence, batch.TermFenceSequence})
 		}
 		if releaseBatch(); err != nil {
 			return err
@@ -188,11 +188,11 @@ type selectedSection struct {
 	data []byte
 }
 
-// readSelectedSections returns the selected sections of each chunk in [from, end). It keeps nothing else of a chunk,
+// readSelectedSections returns the type and the selected sections of each chunk in [from, end). It keeps nothing else,
 // since thousands of shards may wait for a stalled one with their other chunks in memory.
 func (l *logClient) readSelectedSections(
 	ctx context.Context, selector *seguepb.LogSelector, from, end uint64,
-) ([][]selectedSection, error) {
+) ([]*chunk.Index, [][]selectedSection, error) {
 	// The chunk at end, if it exists, confirms the last one.
 	keys := make([]string, end-from+1)
 	for i := range keys {
@@ -221,20 +221,20 @@ func (l *logClient) readSelectedSections(
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i := range end - from {
 		if err := checkSuccessor(indexes[i], indexes[i+1]); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return sections[:end-from], nil
+	return indexes[:end-from], sections[:end-from], nil
 }
 
 func (l *logClient) readSections(
 	ctx context.Context, selector *seguepb.LogSelector, from, end uint64, reserve func(byteCount int64) error,
 ) (*seguepb.LogBatch, error) {
-	sectionsByChunk, err := l.readSelectedSections(ctx, selector, from, end)
+	indexes, sectionsByChunk, err := l.readSelectedSections(ctx, selector, from, end)
 	if err != nil {
 		return nil, err
 	}
@@ -242,6 +242,9 @@ func (l *logClient) readSections(
 	var sections []selectedSection
 	maxBytes := min(windowBytes, int(l.windowLimiter.sectionMemory.getLimitBytes()))
 	for byteCount := 0; batch.EndSequence < end && byteCount < maxBytes; batch.EndSequence++ {
+		if indexes[batch.EndSequence-from].Type == chunk.Fence {
+			batch.TermFenceSequence = batch.EndSequence
+		}
 		for _, section := range sectionsByChunk[batch.EndSequence-from] {
 			sections = append(sections, section)
 			byteCount += section.Length

@@ -84,15 +84,18 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	type answer struct {
 		end        uint64
 		fromBucket bool
-		// damagedSequence is as in seguepb.LogEnd.
-		damagedSequence uint64
+		// These are as in seguepb.LogEnd.
+		damagedSequence, fenceSequence uint64
 	}
 	route := l.route.Load()
 	request := &seguepb.LogRequest{Log: l.bucket.log, KnownDirectory: l.getKnownDirectory()}
 	askOwner := func(ctx context.Context) (answer, error) {
 		response, err := l.callForReadIndex(ctx, request)
 		l.applyNames(response.GetDirectory())
-		return answer{end: response.GetEndSequence(), damagedSequence: response.GetDamagedSequence()}, err
+		return answer{
+			end: response.GetEndSequence(), damagedSequence: response.GetDamagedSequence(),
+			fenceSequence: response.GetTermFenceSequence(),
+		}, err
 	}
 	askBucket := func(ctx context.Context) (answer, error) {
 		// Without a known end the bucket must be listed, and any caller but a proxy is loading, not answering a read.
@@ -127,6 +130,7 @@ func (l *logClient) fetchReadIndex() (uint64, error) {
 	if err := l.feed.setDamagedSequence(result.damagedSequence); err != nil {
 		return 0, err
 	}
+	l.feed.announceFence(result.fenceSequence)
 	l.recordSample(readIndexSample{requestedAt, result.end, l.config.Clock()})
 	l.feed.announceEnd(result.end)
 	if request.KnownDirectory != nil {

@@ -55,7 +55,7 @@ func (s *Server) GetReadIndex(ctx context.Context, request *seguepb.LogRequest) 
 	}
 	return &seguepb.LogEnd{
 		EndSequence: end, Directory: s.directory.findNewerNames(request.GetKnownDirectory()),
-		DamagedSequence: term.getDamagedSequence(),
+		DamagedSequence: term.getDamagedSequence(), TermFenceSequence: term.fenceSequence,
 	}, nil
 }
 
@@ -79,6 +79,7 @@ func (s *Server) Follow(request *seguepb.FollowRequest, stream grpc.ServerStream
 			batch = &seguepb.LogBatch{FromSequence: batch.EndSequence, EndSequence: batch.EndSequence}
 		}
 		if isFirst || batch.EndSequence > next {
+			batch.TermFenceSequence = term.fenceSequence
 			if err := stream.Send(batch); err != nil {
 				return err
 			}
@@ -108,7 +109,8 @@ func (s *Server) ReadTail(ctx context.Context, request *seguepb.ReadTailRequest)
 		return term.extractPart(batch, offset), nil
 	}
 	if acceptsPartsHeader.isSet(ctx) {
-		return term.limitBatch(batch), nil
+		batch = term.limitBatch(batch)
 	}
+	batch.TermFenceSequence = term.fenceSequence
 	return batch, nil
 }

@@ -95,6 +95,9 @@ type Entry struct {
 type Batch struct {
 	Entries     []Entry
 	EndSequence uint64
+	// fenceSequence is that of the fence of the owner that has sent the batch, or of the last fence in a batch from the
+	// bucket. It may be 0.
+	fenceSequence uint64
 }
 
 // Clock returns the time since a fixed origin. It must advance while the host is suspended.
