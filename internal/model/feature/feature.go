@@ -49,6 +49,8 @@ const (
 	SparseSearch
 	// RetainedViews is the fields ReadRequest.view_pin, Iteration.expiry_bound_unix_ms and Iteration.is_finished.
 	RetainedViews
+	// StopWordOrder is a proxy's knowledge of the built-in analyzers that remove stop words before the stemmer.
+	StopWordOrder
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -86,6 +88,7 @@ var definitions = []struct {
 	{OrderedLevels, "ordered_levels", 0},
 	{SparseSearch, "sparse_search", 3},
 	{RetainedViews, "retained_views", 0},
+	{StopWordOrder, "stop_word_order", 0},
 }
 
 // GetSupported returns the features of this binary.
