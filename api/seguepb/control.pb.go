@@ -1123,7 +1123,7 @@ func (x *ReplicaReport) GetRunningIterations() *RunningIterations {
 	return nil
 }
 
-// The views of a replica that running search iterators need, and that its current rows cannot replace.
+// The views of a replica that running search iterators need.
 type RunningIterations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oldest first.

@@ -6,8 +6,11 @@
 
 **Cause.** Each page applied the current expiry bound to the first page's view, which has the old write times.
 
-**Fix.** The first page sends its bound in `Iteration`, and the node removes those rows from the view that it retains. The token has the bound too, for a rebuilt view and for nodes of 0.6.0. The token alone does not suffice, since some iterators return only the handle; their rebuilt view has another fingerprint if the bound matters. A filter on the node was dropped, because the shards of one request can have different bounds.
+**Fix.** The first page sends its bound in `Iteration`. The node retains it with the view, and adds it to the filter of each page. The token has the bound too, for a rebuilt view and for nodes of 0.6.0.
+The token alone does not suffice, since some iterators return only the handle. Their view is rebuilt from the current rows, which have the current write times.
+
+**Failed attempt.** The first fix removed the expired rows from the view and its fingerprint. An independent tester (a model) then found that an iterator over unchanged rows expired in a rollback, because 0.6.0 hashes those rows.
 
 **Test.** `TestIterationKeepsTheExpiryBoundOfItsFirstPage`, `TestNodeWithoutRetainedViewsGetsNoPinAndTheExpiryBoundAsAFilter`.
 
-**Cost.** One pass over the write times for each view. An iterator that changes releases between pages cannot rebuild a view that had expired rows.
+**Cost.** None measured.

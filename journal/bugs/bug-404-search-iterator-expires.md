@@ -46,5 +46,5 @@ instead of an error, if a rollback began between its pages. Neither was built. O
 
 **Planned operations (0.7.0).** A rolling restart ended Node's iterator after 40 of 2,000 rows. A drain permit and the end of a move now wait for the last copy of a running iterator's view;
 see [retained views](../search/retained-views.md). The tests are `TestPermitWaitsForTheLastViewOfARunningIterator`, `TestSourceOfAMoveStaysForTheLastViewOfARunningIterator` and
-`TestOnlyAViewThatARunningIteratorCannotRebuildIsReported`. An iterator can still expire after two crashes, under memory pressure, beside nodes of 0.6.0, or after a wait of 10 minutes. So can one that
-pauses for over a minute during the restarts, or whose rows first change between the second restart and its next page.
+`TestOnlyTheViewOfARunningIteratorIsReported`. An iterator can still expire after two crashes, under memory pressure, beside nodes of 0.6.0, or after a wait of 10 minutes. So can one that
+pauses for over a minute during the restarts.

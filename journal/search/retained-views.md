@@ -29,7 +29,10 @@ The cache counts each array once by its address, beside the current views, and i
 Only views that began before the wait count, or a steady stream of iterators would always have one whose copy is not reported yet. A replica lists at most 64; with more, it waits until the oldest 64 are newer than the wait.
 
 The first version reported every recently used view. By the rules, each wave would then wait a minute after any iterator, also a finished one, and `test_upgrade.py` keeps one open through three rolling restarts.
-So the proxy now tells both replicas of an empty page, and a view is not reported while its shard is unchanged, since any replica can build it again.
+So the proxy now tells both replicas of an empty page.
+
+**Wrong guess.** We also omitted a view while its shard was unchanged, since any replica can build it again. An independent tester (a model) wrote a row after the restarts and before the next page, and Node returned 40 of 2,000 rows.
+Every view of a running iterator is reported now. For an unchanged shard the wait ends at the next page, when the peer has rebuilt the view.
 
 ## Pins
 
@@ -45,9 +48,9 @@ After a difference it repeats the call, up to three times. The pin also fixes th
 ## Cost
 
 - A restart or a move can wait up to 10 minutes per wave, and a minute after an iterator that its client has closed early.
-- The first page of an iterator reads each write time if the collection has a TTL, and keeps a bit per row. Its last page sends two more reads, without a scan.
+- The last page of an iterator sends two more reads, without a scan.
 - A later read of a pin is hedged only after 1 s of silence, instead of 15 ms.
 - A batch of 1,000 grouped searches with a `group_size` of 2 took 3.5 s without deletes and 3.9 s with them, in one run on a busy host. Before, it never finished under deletes.
 
 With the default of a minute, `test_upgrade.py` waited that long for each query node, because its Node program closes iterators at their `limit`. That is also the cost for such an application.
-The time therefore became the flag `--iterator-pause`, which that test and `verify` lower to 1 s.
+The time therefore became the flag `--iterator-pause`, which that test and `verify` lower.

@@ -40,7 +40,6 @@ func (v *View) RestoreEarlierView(ctx context.Context, endSequence uint64) (*Vie
 	for index := range restored.Parts {
 		restored.Parts[index].deletes = r.buildDeletes(&v.Parts[index], r.positions[index])
 	}
-	restored.hasLaterWrites = len(r.lastWrites) > 0 || restored.CountLiveRows() != v.CountLiveRows()
 	return &restored, r.checkpoint.Err()
 }
 

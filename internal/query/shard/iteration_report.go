@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// An iterator also counts as running for pauseFactor times its longest pause.
-	pauseFactor               = 2
-	maxReportedIterationCount = 64
+	// An iterator also counts as running for pauseFactor times its longest pause, up to maxPauseFactor times the minimum.
+	pauseFactor, maxPauseFactor = 2, 10
+	maxReportedIterationCount   = 64
 )
 
 // FinishIteration records that the iterator with key has had its last page. Its view stays for a resend of that page.
@@ -27,13 +27,6 @@ func (v *View) FinishIteration(key IterationKey) {
 	}
 }
 
-// hasCurrentRowsOf reports whether replica is known to have the rows of v, so that any other replica can build v.
-func (v *View) hasCurrentRowsOf(replica *Replica) bool {
-	current := replica.view.Load()
-	return v.replica == replica && current != nil && !v.hasLaterWrites && v.changeCount == current.changeCount &&
-		v.GetRemovalRevision() == current.GetRemovalRevision()
-}
-
 // ListRunningIterations returns ReplicaReport.running_iterations of each replica that has any. No client reports that it has
 // closed an iterator, so one that has not had its last page counts as running for minPause after each page.
 func (c *ViewCache) ListRunningIterations(minPause time.Duration) map[*Replica]*seguepb.RunningIterations {
@@ -42,14 +35,14 @@ func (c *ViewCache) ListRunningIterations(minPause time.Duration) map[*Replica]*
 	reports, now := map[*Replica]*seguepb.RunningIterations{}, time.Now()
 	entries := slices.DeleteFunc(c.listEntriesLocked(), func(entry *retainedView) bool {
 		return entry.key.isPin || entry.isFinished ||
-			now.Sub(entry.useTime) > max(minPause, pauseFactor*entry.maxIdleTime)
+			now.Sub(entry.useTime) > min(max(minPause, pauseFactor*entry.maxIdleTime), maxPauseFactor*minPause)
 	})
 	slices.SortFunc(entries, func(left, right *retainedView) int {
 		return cmp.Or(left.startTime.Compare(right.startTime), cmp.Compare(left.key.ID, right.key.ID))
 	})
 	for _, entry := range entries {
 		for _, open := range c.replicas[entry.key.collectionID] {
-			if reports[open].GetIsTruncated() || !entry.containsShardOf(open) || entry.hasCurrentRowsOf(open) ||
+			if reports[open].GetIsTruncated() || !entry.containsShardOf(open) ||
 				c.findLocked(entry.key, open.config.Shard.GetRange()) != entry {
 				continue
 			}

@@ -538,9 +538,6 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 			return false, nil
 		}
 		l.replay(current)
-		if l.next.changeCount = current.changeCount; l.next.endSequence > current.endSequence {
-			l.next.changeCount++
-		}
 		l.next.endSequence = max(l.next.endSequence, current.endSequence)
 		defer current.Release()
 	}

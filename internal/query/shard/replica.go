@@ -156,9 +156,7 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 			target.applyMutation(sequence, mutations[index])
 		}
 	}
-	if current.endSequence = batch.EndSequence; len(batch.Entries) > 0 {
-		current.changeCount++
-	}
+	current.endSequence = batch.EndSequence
 	r.publishLocked()
 	r.config.Indexer.ObserveAppend(r.view.Load())
 	return nil

@@ -111,16 +111,9 @@ func TestIterationKeepsTheExpiryBoundOfItsFirstPage(t *testing.T) {
 	require.Equal(t, first.GetDistances(), later.GetDistances())
 	require.EqualValues(t, 10, later.GetIterationViews()[0].GetExpiryBoundUnixMs())
 
-	require.Equal(
-		t,
-		first.GetFingerprint(),
-		readPage(c.loadLatest(wholeRange), feature.IterationViews, 10).GetFingerprint(),
-	)
-	require.NotEqual(
-		t,
-		first.GetFingerprint(),
-		readPage(c.loadLatest(wholeRange), feature.IterationViews, 60).GetFingerprint(),
-	)
+	// The fingerprint is that of 0.6.0, which covers the expired rows too.
+	withoutBound := c.executePage(&seguepb.Iteration{Id: 1}, feature.IterationViews, "", c.loadLatest(wholeRange))
+	require.Equal(t, withoutBound.GetFingerprint(), first.GetFingerprint())
 
 	// A proxy of 0.6.0 sends the views of a response to nodes that refuse unknown fields.
 	response := c.executePage(&seguepb.Iteration{Id: 1}, feature.IterationViews, "", replica)
@@ -147,14 +140,13 @@ func TestPinnedReadsUseOneViewUntilTheLastOne(t *testing.T) {
 	require.Equal(t, []uint64{990, firstSequence + 1}, []uint64{rowCount, endSequence})
 }
 
-func TestOnlyAViewThatARunningIteratorCannotRebuildIsReported(t *testing.T) {
+func TestOnlyTheViewOfARunningIteratorIsReported(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		c, replica := newNodeCluster(t, 1<<30)
 		cache := c.views
 		countViews := func() int { return len(cache.ListRunningIterations(time.Minute)[replica].GetViews()) }
 		first := c.executePage(&seguepb.Iteration{Id: 1}, 0, "", replica)
-		c.loadRecords(replica, c.compactSegments(c.getEndSequence(), selectAll))
-		require.Zero(t, countViews(), "no row has changed")
+		require.Equal(t, 1, countViews(), "a write can follow the restart")
 		c.writeChunk(testWrite{record.Upsert, []int{5}})
 		c.applyLog(replica, c.getEndSequence())
 		require.Equal(t, 1, countViews())

@@ -4,10 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/model/clustertime"
-	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
 )
@@ -47,26 +45,12 @@ func computeExpiryBound(collection *milvusapi.Collection) (boundUnixMs int64) {
 	return 0
 }
 
-// applyExpiryBound restricts rowFilter to the rows with a write time above boundUnixMs, unless that is 0.
-func applyExpiryBound(
-	collection *milvusapi.Collection, rowFilter *seguepb.Expression, boundUnixMs int64,
-) *seguepb.Expression {
-	if boundUnixMs == 0 {
-		return rowFilter
-	}
-	field := schema.FindHiddenField(collection.GetCollection().GetSchema(), schema.WriteTimeField)
-	if field == nil {
-		return rowFilter
-	}
-	return filter.And(rowFilter, filter.MatchGreater(field, schema.EncodeInt64(boundUnixMs)))
-}
-
 // omitExpiredRows restricts the filter of options to the rows whose TTL has not ended.
 func omitExpiredRows(collection *milvusapi.Collection, options milvusapi.ReadOptions) milvusapi.ReadOptions {
 	boundUnixMs := computeExpiryBound(collection)
 	if options.Pin != nil {
 		boundUnixMs = getPinState(options.Pin).expiryBoundUnixMs
 	}
-	options.Filter = applyExpiryBound(collection, options.Filter, boundUnixMs)
+	options.Filter = filter.ApplyExpiryBound(collection.GetCollection().GetSchema(), options.Filter, boundUnixMs)
 	return options
 }

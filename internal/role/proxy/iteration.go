@@ -4,6 +4,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 // planExpiry makes a page of a search iterator omit the rows that had expired at its first page, and returns that
@@ -21,8 +22,16 @@ func (r *reader) planExpiry(collection *milvusapi.Collection, plan *readPlan) (b
 		plan.iteration.ExpiryBoundUnixMs = &boundUnixMs
 		plan.requiredFeatures |= feature.RetainedViews
 	} else {
-		plan.options.Filter = applyExpiryBound(collection, plan.options.Filter, boundUnixMs)
-		plan.keyRemainder = applyExpiryBound(collection, plan.keyRemainder, boundUnixMs)
+		plan.options.Filter = filter.ApplyExpiryBound(
+			collection.GetCollection().GetSchema(),
+			plan.options.Filter,
+			boundUnixMs,
+		)
+		plan.keyRemainder = filter.ApplyExpiryBound(
+			collection.GetCollection().GetSchema(),
+			plan.keyRemainder,
+			boundUnixMs,
+		)
 	}
 	return boundUnixMs
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
+	"github.com/segue-db/segue/internal/search/filter"
 )
 
 func (n *mockNode) setEndSequence(endSequence uint64) {
@@ -79,7 +80,11 @@ func TestNodeWithoutRetainedViewsGetsNoPinAndTheExpiryBoundAsAFilter(t *testing.
 			require.Nil(t, request.GetFilter())
 			require.EqualValues(t, 5, request.GetIteration().GetExpiryBoundUnixMs())
 		} else {
-			require.Equal(t, applyExpiryBound(collection, nil, 5).String(), request.GetFilter().String())
+			require.Equal(
+				t,
+				filter.ApplyExpiryBound(collection.GetCollection().GetSchema(), nil, 5).String(),
+				request.GetFilter().String(),
+			)
 			require.Nil(t, request.GetIteration().ExpiryBoundUnixMs)
 		}
 	}

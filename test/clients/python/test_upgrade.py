@@ -137,7 +137,7 @@ def test_client_works_through_upgrade_rollback_and_conversion(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     # The programs close iterators before their end, each of which would delay a restart by a minute.
-    monkeypatch.setenv("SEGUE_ITERATOR_PAUSE", "1s")
+    monkeypatch.setenv("SEGUE_ITERATOR_PAUSE", "200ms")
     with start_cluster(tmp_path / "cluster", generation=1) as cluster:
         old_commands = {
             node["role"]: node["command"] for node in cluster.read_state()["nodes"]
