@@ -18,7 +18,7 @@ func (v *View) AcquirePinnedView(pinID uint64, readTimeout time.Duration) *View 
 	entry := cache.findLocked(key, v.GetShard().GetRange())
 	if entry == nil || entry.replica != v.replica {
 		entry = &retainedView{
-			IterationView: IterationView{View: v}, key: key,
+			IterationView: IterationView{View: v}, key: key, startTime: time.Now(),
 			idleTimeout: min(max(readTimeout, minPinIdleTimeout), maxPinIdleTimeout),
 		}
 		cache.addLocked(entry)

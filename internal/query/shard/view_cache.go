@@ -12,7 +12,7 @@ import (
 
 const (
 	iterationSweepPeriod = time.Second
-	// Beyond what the current views hold, the retained ones may have as many bytes of files again, plus minRetainedBytes,
+	// Beyond what the current views of their collections hold, the retained ones may have as many bytes of files again, plus minRetainedBytes,
 	// in at most maxRetainedFileCount files.
 	minRetainedBytes     = 256 << 20
 	maxRetainedFileCount = 4096
@@ -174,19 +174,18 @@ func (v *View) containsShardOf(replica *Replica) bool {
 // applyLimitsLocked returns the heap that only the remaining entries hold. With keepsLatest, the last used iterator or
 // pin may exceed the limits, since unflushed rows alone can be larger.
 func (c *ViewCache) applyLimitsLocked(limitBytes int, keepsLatest bool) (heapBytes int) {
-	entries := c.listEntriesLocked()
-	if len(entries) == 0 {
-		return 0
-	}
-	counter, limit := usageCounter{
-		countedBytes: map[any]int{},
-	}, usage{
-		limitBytes,
-		minRetainedBytes,
-		maxRetainedFileCount,
-	}
-	for _, replicas := range c.replicas {
-		for _, open := range replicas {
+	// Most pins last for milliseconds, and must not wait for a measurement.
+	entries := slices.DeleteFunc(c.listEntriesLocked(), func(entry *retainedView) bool {
+		return entry.key.isPin && time.Since(entry.startTime) < iterationSweepPeriod
+	})
+	counter, isMeasured := usageCounter{countedBytes: map[any]int{}}, map[uint64]bool{}
+	limit := usage{limitBytes, minRetainedBytes, maxRetainedFileCount}
+	for _, entry := range entries {
+		if isMeasured[entry.key.collectionID] {
+			continue
+		}
+		isMeasured[entry.key.collectionID] = true
+		for _, open := range c.replicas[entry.key.collectionID] {
 			if current := open.view.Load(); current != nil {
 				limit.fileBytes += counter.measureView(current).fileBytes
 				counter.commitView()

@@ -71,6 +71,10 @@ func (c *usageCounter) measureView(view *View) usage {
 	}
 	addArray(view.segmentKeys.GetMemory())
 	for _, segment := range view.segments {
+		// An index refers to its column, which is in a file.
+		for _, values := range segment.Table.Columns {
+			c.countGrowth(unsafe.SliceData(values.Data), cap(values.Data))
+		}
 		segment.Table.VisitIndexMemory(addArray)
 		for _, terms := range segment.Terms {
 			added.heapBytes += c.countGrowth(terms, terms.CountBuiltBytes())
