@@ -16,3 +16,7 @@ The page quotes the files that the client tests run, and a test compares them. A
 
 **Finding.** Its first Java version deleted by `ids`, and failed: `VectorService.delete` stores the derived filter in the request, and refuses a request
 with both. So the SDK cannot resend such a delete (BUG-912).
+
+**Catalog calls (BUG-3021).** The Java add-on overrode three methods, so its other calls had no key. Overriding the 60 or so changing methods would miss the next one that
+the SDK adds. Every call passes `RpcUtils.retry`, so the add-on now replaces that object, at the cost of a second private field. Go got an interceptor for the same reason, and keeps
+its three wrappers for the retry after a schema mismatch.

@@ -10,7 +10,7 @@ import (
 // runKeyedWrites runs the writes that ../python/keyed_writes.py describes.
 func runKeyedWrites(address, collection string) {
 	ctx := context.Background()
-	client := KeyedClient{requireSuccess(milvusclient.New(ctx, &milvusclient.ClientConfig{Address: address}))}
+	client := requireSuccess(NewKeyedClient(ctx, milvusclient.ClientConfig{Address: address}))
 	makeRow := func(label string) map[string]any { return map[string]any{"vector": []float32{1, 2}, "label": label} }
 	for range 2 {
 		requireSuccess(client.Insert(ctx, milvusclient.NewRowBasedInsertOption(collection, makeRow("separate"))))

@@ -1,7 +1,7 @@
 // Command go checks a cluster with the unmodified Milvus Go client: go ADDRESS COLLECTION. It repeats a step of
 // writes and checked reads until its standard input closes, and prints a line after each step.
 // With the first argument write-commands, it runs the writes of its standard input instead, with keyed-writes,
-// those of runKeyedWrites, and with field-types, runFieldTypes.
+// those of runKeyedWrites, with keyed-catalog-calls, runKeyedCatalogCalls, and with field-types, runFieldTypes.
 package main
 
 import (
@@ -203,6 +203,9 @@ func main() {
 		return
 	case "keyed-writes":
 		runKeyedWrites(os.Args[2], os.Args[3])
+		return
+	case "keyed-catalog-calls":
+		runKeyedCatalogCalls(os.Args[2], os.Args[3])
 		return
 	}
 	input, closeInput := context.WithCancel(context.Background())

@@ -10,12 +10,17 @@ import grpc
 # Takes a method's name and a function that forwards the call. Returns the response, or
 # None to answer UNAVAILABLE.
 CallHandler = Callable[[str, Callable[[], bytes]], bytes | None]
+# The idempotency-key header of each attempt, by method name.
+KeysByMethod = dict[str, list[str | None]]
 
 
 class Balancer(grpc.GenericRpcHandler):
-    def __init__(self, target: str, handle_call: CallHandler) -> None:
+    def __init__(
+        self, target: str, handle_call: CallHandler, keys: KeysByMethod
+    ) -> None:
         self.target = target
         self.handle_call = handle_call
+        self.keys = keys
         self.channels: dict[str, grpc.Channel] = {}
 
     def service(self, details: Any) -> Any:
@@ -31,8 +36,10 @@ class Balancer(grpc.GenericRpcHandler):
             options = [("grpc.primary_user_agent", agent)]
             self.channels[agent] = grpc.insecure_channel(self.target, options)
         method = self.channels[agent].unary_unary(details.method)
+        method_name = details.method.rpartition("/")[2]
+        self.keys.setdefault(method_name, []).append(headers.get("idempotency-key"))
         response = self.handle_call(
-            details.method.rpartition("/")[2],
+            method_name,
             lambda: method(request, metadata=list(headers.items())),
         )
         if response is None:
@@ -41,9 +48,11 @@ class Balancer(grpc.GenericRpcHandler):
 
 
 @contextmanager
-def start_balancer(target: str, handle_call: CallHandler) -> Iterator[str]:
-    """Yields the balancer's address."""
-    balancer = Balancer(target, handle_call)
+def start_balancer(
+    target: str, handle_call: CallHandler, keys: KeysByMethod | None = None
+) -> Iterator[str]:
+    """Yields the balancer's address. It records the calls in keys."""
+    balancer = Balancer(target, handle_call, {} if keys is None else keys)
     server = grpc.server(ThreadPoolExecutor(4), [balancer])
     port = server.add_insecure_port("127.0.0.1:0")
     server.start()
