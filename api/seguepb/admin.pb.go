@@ -1632,12 +1632,14 @@ type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// open, proposed, armed or committed.
-	Gate             string         `protobuf:"bytes,2,opt,name=gate,proto3" json:"gate,omitempty"`
-	WriteGeneration  uint32         `protobuf:"varint,3,opt,name=write_generation,json=writeGeneration,proto3" json:"write_generation,omitempty"`
-	RollbackAllowed  bool           `protobuf:"varint,4,opt,name=rollback_allowed,json=rollbackAllowed,proto3" json:"rollback_allowed,omitempty"`
-	Nodes            []*NodeStatus  `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Storage          *StorageStatus `protobuf:"bytes,6,opt,name=storage,proto3" json:"storage,omitempty"`
-	FinalizeBlockers []string       `protobuf:"bytes,7,rep,name=finalize_blockers,json=finalizeBlockers,proto3" json:"finalize_blockers,omitempty"`
+	Gate            string `protobuf:"bytes,2,opt,name=gate,proto3" json:"gate,omitempty"`
+	WriteGeneration uint32 `protobuf:"varint,3,opt,name=write_generation,json=writeGeneration,proto3" json:"write_generation,omitempty"`
+	RollbackAllowed bool   `protobuf:"varint,4,opt,name=rollback_allowed,json=rollbackAllowed,proto3" json:"rollback_allowed,omitempty"`
+	// The generation that a proposed or armed gate leads to, or 0. Leaders up to 0.6.0 do not set it.
+	PendingGeneration uint32         `protobuf:"varint,41,opt,name=pending_generation,json=pendingGeneration,proto3" json:"pending_generation,omitempty"`
+	Nodes             []*NodeStatus  `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Storage           *StorageStatus `protobuf:"bytes,6,opt,name=storage,proto3" json:"storage,omitempty"`
+	FinalizeBlockers  []string       `protobuf:"bytes,7,rep,name=finalize_blockers,json=finalizeBlockers,proto3" json:"finalize_blockers,omitempty"`
 	// Every log has an active owner and every shard has a serving replica.
 	Serving                       bool   `protobuf:"varint,8,opt,name=serving,proto3" json:"serving,omitempty"`
 	UnderReplicatedShardCount     uint32 `protobuf:"varint,9,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
@@ -1716,6 +1718,13 @@ func (x *ClusterStatus) GetRollbackAllowed() bool {
 		return x.RollbackAllowed
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetPendingGeneration() uint32 {
+	if x != nil {
+		return x.PendingGeneration
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetNodes() []*NodeStatus {
@@ -1955,13 +1964,14 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\tR\x04gate\x12)\n" +
 	"\x10write_generation\x18\x03 \x01(\rR\x0fwriteGeneration\x12)\n" +
-	"\x10rollback_allowed\x18\x04 \x01(\bR\x0frollbackAllowed\x12'\n" +
+	"\x10rollback_allowed\x18\x04 \x01(\bR\x0frollbackAllowed\x12-\n" +
+	"\x12pending_generation\x18) \x01(\rR\x11pendingGeneration\x12'\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x11.segue.NodeStatusR\x05nodes\x12.\n" +
 	"\astorage\x18\x06 \x01(\v2\x14.segue.StorageStatusR\astorage\x12+\n" +
 	"\x11finalize_blockers\x18\a \x03(\tR\x10finalizeBlockers\x12\x18\n" +

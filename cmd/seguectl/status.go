@@ -64,7 +64,11 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 func printStatus(output io.Writer, report admin.Report, listsShards bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "cluster\t%s\n", report.ClusterID)
-	fmt.Fprintf(table, "gate\t%s, writing generation %d\n", report.Gate, report.WriteGeneration)
+	fmt.Fprintf(table, "gate\t%s, writing generation %d", report.Gate, report.WriteGeneration)
+	if report.PendingGeneration != 0 {
+		fmt.Fprintf(table, ", finalizing generation %d", report.PendingGeneration)
+	}
+	fmt.Fprintln(table)
 	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
 	fmt.Fprintf(
 		table,

@@ -16,6 +16,8 @@ type Report struct {
 	Serving         bool           `json:"serving"`
 	Nodes           []NodeReport   `json:"nodes"`
 	Damages         []DamageReport `json:"damages"`
+	// PendingGeneration is the target of a proposed or armed gate, or 0.
+	PendingGeneration uint32 `json:"pending_generation"`
 	// Collections is empty unless the status is a detailed one.
 	Collections []CollectionReport `json:"collections"`
 	// Segments counts the segments by format version.
@@ -101,6 +103,7 @@ func NewReport(cluster *seguepb.ClusterStatus) Report {
 		ClusterID:                 cluster.GetClusterId(),
 		Gate:                      cluster.GetGate(),
 		WriteGeneration:           cluster.GetWriteGeneration(),
+		PendingGeneration:         cluster.GetPendingGeneration(),
 		RollbackAllowed:           cluster.GetRollbackAllowed(),
 		Serving:                   cluster.GetServing(),
 		Collections:               newCollectionReports(cluster.GetCollections()),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func (r *rollout) reopenGate(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
@@ -33,6 +34,14 @@ func (r *rollout) finalizeGate(ctx context.Context, _ []Node, status *seguepb.Cl
 	if status.GetWriteGeneration() >= r.getWriteGeneration() {
 		return "", nil
 	}
+	// Only an operator or a write ends these two refusals.
+	if status.GetGate() == gate.DowngradingState {
+		return "", fmt.Errorf("the finalization is %w: a downgrade is in progress", admin.ErrRefused)
+	}
+	if pending := status.GetPendingGeneration(); pending != 0 && pending != r.getWriteGeneration() {
+		return "", fmt.Errorf("the finalization of generation %d is %w: the gate is %s for generation %d; "+
+			"run `seguectl upgrade cancel` first", r.getWriteGeneration(), admin.ErrRefused, status.GetGate(), pending)
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// A leader of d58eb88 refuses any target.
@@ -40,7 +49,7 @@ func (r *rollout) finalizeGate(ctx context.Context, _ []Node, status *seguepb.Cl
 	if r.getWriteGeneration() > gate.MaxDefaultTarget {
 		target = r.getWriteGeneration()
 	}
-	// A refusal ends when the registration of a killed node expires, or its replicas are loaded again.
+	// Any other refusal ends when the registration of a killed node expires, or its replicas are loaded again.
 	if _, err := r.client.FinalizeUpgradeTo(ctx, target, false); err != nil {
 		return "finalize: " + err.Error(), nil
 	}

@@ -26,6 +26,9 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		Recalls:                       s.listRecallsLocked(),
 		CalibrationVersion:            s.efforts.GetCalibration().GetVersion(),
 	}
+	if gate.IsPending(s.cluster.GetGate()) {
+		result.PendingGeneration = s.cluster.GetGate().GetTargetGeneration()
+	}
 	replicaCounts := map[string]uint32{}
 	for _, nodeIDs := range s.replicas {
 		for _, id := range nodeIDs {

@@ -151,6 +151,14 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, request *seguepb.Finaliz
 	if err != nil {
 		return err
 	}
+	if request.GetTargetGeneration() == 0 {
+		// The gate may have been left by an interrupted call that has named its target.
+		if pending := max(target, current.GetTargetGeneration()); pending > gate.MaxDefaultTarget {
+			return status.Errorf(codes.FailedPrecondition, "cannot finalize without a target: the gate is %s for "+
+				"generation %d, which has no downgrade; pass `--to %[2]d`, or run `seguectl upgrade cancel` first",
+				gate.FormatState(current), pending)
+		}
+	}
 	if target == 0 || current.GetState() == gate.Armed {
 		return nil
 	}
@@ -159,7 +167,7 @@ func (u *upgrader) finalizeUpgrade(ctx context.Context, request *seguepb.Finaliz
 		return err
 	}
 	proposed, err := u.applyTransition(ctx, func(g *seguepb.Gate) bool { return gate.Propose(g, target) })
-	if err == nil && request.GetTargetGeneration() != 0 {
+	if err == nil {
 		// A concurrent call may have proposed another target.
 		_, err = checkRequestedTarget(proposed, target)
 	}
