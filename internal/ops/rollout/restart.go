@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func (r *rollout) restartAll(ctx context.Context) (err error) {
@@ -22,7 +24,7 @@ func (r *rollout) restartAll(ctx context.Context) (err error) {
 	if err := r.platform.AddNodes(ctx); err != nil {
 		return err
 	}
-	if err := r.repeatStep(ctx, r.checkNewNodesReady); err != nil {
+	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.checkNewNodesReady)); err != nil {
 		return err
 	}
 	r.reportStage(StageDraining)
@@ -34,18 +36,37 @@ func (r *rollout) restartAll(ctx context.Context) (err error) {
 		steps = append(steps, r.newObserver(min(duration, monitorWindow)))
 	}
 	for _, next := range steps {
-		if err := r.repeatStep(ctx, next); err != nil {
+		if err := r.repeatStep(ctx, refuseDecommissionedNodes(next)); err != nil {
 			return err
 		}
 	}
 	r.reportStage(StageRestarted)
-	if !r.hasOutdatedNodes && r.options.OnProgress != nil {
-		r.options.OnProgress(
+	if !r.hasOutdatedNodes {
+		r.reportProgress(
 			"no node was restarted, because each one already has the target. To apply changed flags, " +
 				"node tokens, CA files or S3 keys, send SIGTERM to the nodes; on Kubernetes, run helm upgrade first",
 		)
 	}
 	return nil
+}
+
+// refuseDecommissionedNodes guards next. A decommission ends with its process, so a restart would return the node to
+// service after its operator was told to remove it. So would the start of such a node after the operator stops it.
+func refuseDecommissionedNodes(next step) step {
+	return func(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
+		var ids []string
+		for _, node := range nodes {
+			if node.Status.GetDecommissionRequested() && node.Action != Retire {
+				ids = append(ids, node.ID)
+			}
+		}
+		if len(ids) > 0 {
+			return "", fmt.Errorf("the restart is %w while nodes are decommissioned: %s. Stop them and remove them "+
+				"from the inventory or the Helm release, or run `seguectl node drain --cancel %[2]s`",
+				admin.ErrRefused, strings.Join(ids, " "))
+		}
+		return next(ctx, nodes, status)
+	}
 }
 
 // withdrawDrainRequests returns to service the nodes that a failed rollout will not stop.
@@ -73,7 +94,7 @@ func (r *rollout) withdrawDrainRequests(ctx context.Context) error {
 func (r *rollout) cancelDrains(ctx context.Context, nodes []Node) error {
 	var ids []string
 	for _, node := range nodes {
-		if node.Status.GetDrainRequested() && !node.IsStopping {
+		if node.Status.GetDrainRequested() && !node.Status.GetDecommissionRequested() && !node.IsStopping {
 			ids = append(ids, node.ID)
 		}
 	}
@@ -82,8 +103,15 @@ func (r *rollout) cancelDrains(ctx context.Context, nodes []Node) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := r.client.CancelDrain(ctx, ids)
-	return err
+	if _, err := r.client.CancelDrain(ctx, ids); err != nil {
+		return err
+	}
+	// The request of a node that has received SIGTERM remains, so each poll cancels it again.
+	if message := "cancelled the drain of " + strings.Join(ids, " "); message != r.cancellationMessage {
+		r.cancellationMessage = message
+		r.reportProgress(message)
+	}
+	return nil
 }
 
 // checkNewNodesReady also withdraws what an interrupted rollout in the opposite direction has requested.

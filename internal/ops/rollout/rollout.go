@@ -92,6 +92,8 @@ type rollout struct {
 	absenceTimes map[string]time.Time
 	// nodes is the latest listing that had a status.
 	nodes []Node
+	// cancellationMessage is the latest report of cancelDrains.
+	cancellationMessage string
 }
 
 // step returns what it is waiting for, or "" when it is complete. status is nil if no coordinator answers.
@@ -111,7 +113,7 @@ func Upgrade(ctx context.Context, client Client, platform Platform, options Opti
 		return fmt.Errorf("the final stage is %q, expected one of %v", options.Until, stages)
 	}
 	r := newRollout(client, platform, options)
-	if err := r.repeatStep(ctx, r.checkTargetIsAdmitted); err != nil {
+	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.checkTargetIsAdmitted)); err != nil {
 		return err
 	}
 	if err := r.restartAll(ctx); err != nil || options.Until == StageRestarted {
@@ -139,7 +141,7 @@ func Upgrade(ctx context.Context, client Client, platform Platform, options Opti
 // generation, it changes nothing and returns admin.ErrRefused.
 func Rollback(ctx context.Context, client Client, platform Platform, options Options) error {
 	r := newRollout(client, platform, options)
-	if err := r.repeatStep(ctx, r.reopenGate); err != nil {
+	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.reopenGate)); err != nil {
 		return err
 	}
 	return r.restartAll(ctx)
@@ -148,6 +150,12 @@ func Rollback(ctx context.Context, client Client, platform Platform, options Opt
 func (r *rollout) reportStage(stage Stage) {
 	if r.options.OnStage != nil {
 		r.options.OnStage(stage)
+	}
+}
+
+func (r *rollout) reportProgress(message string) {
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(message)
 	}
 }
 
@@ -176,9 +184,9 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 		if err := r.platform.SuperviseNodes(ctx, r.isRestarting); err != nil {
 			return err
 		}
-		if time.Since(reportTime) > progressInterval && r.options.OnProgress != nil {
+		if time.Since(reportTime) > progressInterval {
 			reportTime = time.Now()
-			r.options.OnProgress("waiting: " + blocker)
+			r.reportProgress("waiting: " + blocker)
 		}
 		if err := syncutil.SleepOrError(ctx, r.options.PollInterval); err != nil {
 			return fmt.Errorf("%s: %w", blocker, err)
