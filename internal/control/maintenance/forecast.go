@@ -40,6 +40,15 @@ func (f *forecast) observeNodes(nodes map[string]state.Node, room *headroom) {
 	}
 }
 
+// observeDemands follows observeNodes, and covers the replicas of the shards that were not sampled.
+func (f *forecast) observeDemands(demands []shardDemand) {
+	for _, demand := range demands {
+		for _, id := range demand.replicaNodeIDs {
+			f.reserved[id] = getMaxDemand(f.reserved[id], demand.replica)
+		}
+	}
+}
+
 // volume is the work of some conversion tasks.
 type volume struct{ inputBytes, outputBytes, transferredBytes, requestCount float64 }
 

@@ -79,9 +79,14 @@ func (h *headroom) admitsDemand(nodeID string, demand compaction.Demand, blocker
 	total := demand.Add(h.sumReservations(nodeID))
 	err := compaction.CheckHeadroom(h.nodes[nodeID].Report, total)
 	if err != nil && total == demand {
-		blockers[nodeID] = fmt.Sprintf("conversion waits for node %s, which has %v", nodeID, err)
+		blockers[nodeID] = formatShortage(nodeID, err)
 	}
 	return err == nil
+}
+
+// formatShortage accepts an error of compaction.CheckHeadroom.
+func formatShortage(nodeID string, shortage error) string {
+	return fmt.Sprintf("conversion waits for node %s, which has %v", nodeID, shortage)
 }
 
 // hasLoadingNode reports whether a node of shard is loading any replica for the first time, and adds it to blockers.

@@ -29,6 +29,8 @@ const (
 	comparedShardCount = 4
 	// shortageTimeout is how long a rehearsal waits for a node's memory or disk before it reports the shortage.
 	shortageTimeout      = 3 * time.Second
+	// auditTimeout is how long a rehearsal waits for the first audits of a term.
+	auditTimeout         = 5 * time.Minute
 	cleanupTimeout       = time.Minute
 	rehearsalConcurrency = 8
 )
@@ -47,6 +49,8 @@ type rehearsalHistory struct {
 type rehearsal struct {
 	*Manager
 	generation format.Generation
+	// audited has the collections that existed at the start. Each must stay intact.
+	audited []*collectionState
 	// running holds the attempts that have not finished, and finished those that have succeeded.
 	running  map[*jobs.Attempt]*trial
 	finished []*trial
@@ -112,6 +116,9 @@ func (m *Manager) RehearseUpgrade(ctx context.Context, request *seguepb.Rehearsa
 }
 
 func (r *rehearsal) runPhases(ctx context.Context, duration time.Duration) error {
+	if err := r.waitForAudits(ctx); err != nil {
+		return err
+	}
 	if err := r.flushNewCollections(ctx); err != nil {
 		return err
 	}
@@ -130,18 +137,60 @@ func (r *rehearsal) runPhases(ctx context.Context, duration time.Duration) error
 	if err != nil {
 		return err
 	}
+	var demands []shardDemand
 	err = r.cluster.WaitUntil(ctx, func() (bool, error) {
 		if !r.cancelTrialsLocked() {
 			return false, nil
 		}
+		demands = r.listShardDemandsLocked()
+		r.forecast.observeDemands(demands)
 		r.fillForecastLocked(startTime, endTime)
 		clear(r.claimed)
 		return true, nil
 	})
+	if err == nil && len(r.result.Shortages) == 0 {
+		err = r.checkNodesFit(ctx, demands)
+	}
 	if err != nil || len(r.result.Shortages) > 0 {
 		return err
 	}
 	return r.runTrials(ctx, true, func() bool { return false })
+}
+
+// waitForAudits sets audited. No task may read a collection before its first audit of the term.
+func (r *rehearsal) waitForAudits(ctx context.Context) error {
+	startTime := time.Now()
+	return r.cluster.WaitUntil(ctx, func() (bool, error) {
+		if err := r.cluster.Mirror.CheckIntact(0); err != nil {
+			return false, newDamageError("the directory", err)
+		}
+		for name, id := range r.cluster.Mirror.GetDirectory().GetCollections() {
+			if err := r.cluster.Mirror.CheckIntact(id); err != nil {
+				return false, newDamageError("collection "+name, err)
+			}
+		}
+		r.audited = slices.Collect(maps.Values(r.collections))
+		err := r.checkAuditedLocked()
+		if err != nil && time.Since(startTime) < auditTimeout {
+			return false, nil
+		}
+		return true, err
+	})
+}
+
+func newDamageError(subject string, damage error) error {
+	return status.Errorf(codes.FailedPrecondition, "cannot rehearse, because %s is damaged: %v; see `seguectl repair`",
+		subject, damage)
+}
+
+func (r *rehearsal) checkAuditedLocked() error {
+	for _, collection := range r.audited {
+		if !collection.IsIntact && !collection.Dropped && r.collections[collection.ID] != nil {
+			return status.Errorf(codes.FailedPrecondition,
+				"cannot rehearse, because collection %s has not passed its audit; see `seguectl status`", collection.Name)
+		}
+	}
+	return nil
 }
 
 // flushNewCollections gives a sample to the collections whose rows are all in the log.
@@ -205,7 +254,7 @@ func (r *rehearsal) canRehearse(worker *seguepb.NodeRegistration) bool {
 // runTrials starts tasks until isDone returns true, none is left, or a node lacks the room for any.
 func (r *rehearsal) runTrials(ctx context.Context, compares bool, isDone func() bool) error {
 	return r.cluster.WaitUntil(ctx, func() (bool, error) {
-		if err := cmp.Or(r.err, r.checkWorkersLocked()); err != nil || isDone() {
+		if err := cmp.Or(r.err, r.checkWorkersLocked(), r.checkAuditedLocked()); err != nil || isDone() {
 			return true, err
 		}
 		now := time.Now()
@@ -246,12 +295,17 @@ func (r *rehearsal) listShardsLocked(compares bool) (shards []*shardState) {
 	return shards
 }
 
+// planRewrites returns the shard's next rewrites of inputs other than those of claimed.
+func (r *rehearsal) planRewrites(shard *shardState, claimed []*compaction.Task) []*compaction.Task {
+	tasks := compaction.Plan(compaction.Input{
+		Shard: shard.stored, Generation: r.generation, SegmentBytes: r.config.SegmentBytes, Running: claimed,
+	})
+	return slices.DeleteFunc(tasks, func(task *compaction.Task) bool { return task.MergeTombstones != nil })
+}
+
 // planTrial returns the shard's next rewrite, or nil. A rewrite for any other trigger would convert its inputs too.
 func (r *rehearsal) planTrial(shard *shardState) *compaction.Task {
-	tasks := compaction.Plan(compaction.Input{
-		Shard: shard.stored, Generation: r.generation, SegmentBytes: r.config.SegmentBytes, Running: r.claimed[shard],
-	})
-	tasks = slices.DeleteFunc(tasks, func(task *compaction.Task) bool { return task.MergeTombstones != nil })
+	tasks := r.planRewrites(shard, r.claimed[shard])
 	if len(tasks) == 0 {
 		return nil
 	}
