@@ -12,6 +12,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/buildinfo"
+	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/ops/admin"
 	"github.com/segue-db/segue/internal/ops/rollout"
 )
@@ -160,19 +161,18 @@ func newRollbackCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.runProcedure(
-			ctx,
-			client,
-			command,
-			rollout.Rollback,
-			findRollbackGeneration(cluster, flags.command.Build),
-		)
+		if flags.kubernetes.Release == "" && flags.options.Generation == 0 && flags.command.Build == "" {
+			if err := checkDefaultRollbackTarget(cluster); err != nil {
+				return err
+			}
+		}
+		return flags.runProcedure(ctx, client, command, rollout.Rollback, cluster.GetWriteGeneration())
 	}
 	command := &cobra.Command{
 		Use:   "rollback",
 		Short: "Cancel a finalization, and restart every node on the previous release",
 		Long: "Cancels a finalization, and restarts every node on the generation that the cluster writes, or with --build\n" +
-			"on an earlier build of it. Repeat it to continue.",
+			"on an earlier build of it. Under a committed gate, it needs --to or --build. Repeat it to continue.",
 		Args: cobra.NoArgs,
 		RunE: connection.runWithClient(run),
 	}
@@ -180,10 +180,20 @@ func newRollbackCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-// findRollbackGeneration returns the default of --to. After a commit, that is a generation which the gate refuses.
-func findRollbackGeneration(cluster *seguepb.ClusterStatus, build string) uint32 {
-	if cluster.GetRollbackAllowed() || build != "" {
-		return cluster.GetWriteGeneration()
+// checkDefaultRollbackTarget refuses a rollback without --to and --build unless the write generation is known to be
+// that of the previous release. A leader up to 0.6.0 can report RollbackAllowed under a committed gate.
+func checkDefaultRollbackTarget(cluster *seguepb.ClusterStatus) error {
+	if cluster.GetRollbackAllowed() && cluster.GetGate() != "committed" {
+		return nil
 	}
-	return cluster.GetWriteGeneration() - 1
+	generation := cluster.GetWriteGeneration()
+	remedy := fmt.Sprintf("pass --to %d or --build to restart the nodes on binaries that the gate admits", generation)
+	switch generation {
+	case gate.DowngradeTarget:
+		remedy = "wait for the end of `seguectl downgrade`"
+	case gate.DowngradeTarget + 1:
+		remedy = fmt.Sprintf("generation %d needs `seguectl downgrade` first; or %s", gate.DowngradeTarget, remedy)
+	}
+	return fmt.Errorf("the rollback is %w: the gate is %s at generation %d; %s",
+		admin.ErrRefused, cluster.GetGate(), generation, remedy)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -69,7 +70,7 @@ func printStatus(output io.Writer, report admin.Report, listsShards bool) error 
 		fmt.Fprintf(table, ", finalizing generation %d", report.PendingGeneration)
 	}
 	fmt.Fprintln(table)
-	fmt.Fprintf(table, "rollback allowed\t%t\n", report.RollbackAllowed)
+	fmt.Fprintf(table, "rollback allowed\t%s\n", formatRollback(report))
 	fmt.Fprintf(
 		table,
 		"serving\t%t (%d under-replicated shards, search p99 %.1f ms)\n",
@@ -129,6 +130,15 @@ func printStatus(output io.Writer, report admin.Report, listsShards bool) error 
 		)
 	}
 	return table.Flush()
+}
+
+// formatRollback adds the oldest generation that may start, if the gate is committed and a node is newer.
+func formatRollback(report admin.Report) string {
+	isNewer := func(node admin.NodeReport) bool { return node.Generation > report.WriteGeneration }
+	if report.Gate == "committed" && slices.ContainsFunc(report.Nodes, isNewer) {
+		return fmt.Sprintf("false (generation %d may start, and no earlier one)", report.WriteGeneration)
+	}
+	return strconv.FormatBool(report.RollbackAllowed)
 }
 
 func printCollections(table io.Writer, collections []admin.CollectionReport, listsShards bool) {

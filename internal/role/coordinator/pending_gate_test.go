@@ -48,3 +48,17 @@ func TestFinalizeWithoutATargetDoesNotArmAConcurrentProposalOfGeneration3(t *tes
 		require.Equal(c, gate.Proposed, c.readGate().GetState())
 	})
 }
+
+func TestNewerNodesAllowNoRollbackAfterACommitOrDuringADowngrade(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(3, 2)
+		c.storeGate(&seguepb.Gate{State: gate.Armed, Generation: 1, TargetGeneration: 2})
+		require.True(c, c.getStatus().GetRollbackAllowed())
+		cluster := &seguepb.ClusterRecord{Gate: gate.New(2)}
+		c.storeGate(cluster.GetGate())
+		require.False(c, c.getStatus().GetRollbackAllowed())
+		require.True(c, gate.BeginDowngrade(cluster))
+		c.storeGate(cluster.GetGate())
+		require.False(c, c.getStatus().GetRollbackAllowed())
+	})
+}

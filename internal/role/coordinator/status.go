@@ -49,8 +49,9 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()
-		// The gate of the previous upgrade is still committed while the nodes of the next one start.
-		result.RollbackAllowed = result.RollbackAllowed || node.registration.GetGeneration() > minGeneration
+		// Under a committed gate, a newer node may be the one whose predecessor that commit has excluded.
+		result.RollbackAllowed = result.RollbackAllowed ||
+			s.cluster.GetGate().GetState() == gate.Open && node.registration.GetGeneration() > minGeneration
 		fault := cmp.Or(node.describeFault(), s.describeMissingRouteLocked(node), node.describeEjection())
 		if id == s.leaderID {
 			fault = cmp.Or(fault, s.services.DescribeOutage())
