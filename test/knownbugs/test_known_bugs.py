@@ -49,7 +49,6 @@ CASES = [
     ("BUG-2824", "cut_off_proxy_leaves_rest_calls_hanging"),
     ("BUG-2401", "kubernetes_rollback_completes_upgrade"),
     ("BUG-2407", "unconnected_canary_hangs_run_and_rollback"),
-    ("BUG-2415", "failed_restart_command_leaves_nodes_drained"),
     ("BUG-2421", "decommission_puts_replicas_in_one_zone"),
     ("BUG-2603", "restarted_replica_reads_flushed_chunks"),
 ]

@@ -108,21 +108,27 @@ func (p *CommandPlatform) findEntry(id string) (InventoryEntry, bool) {
 }
 
 // ListNodes implements Platform. Without a status, it lists no node.
-func (p *CommandPlatform) ListNodes(_ context.Context, status *seguepb.ClusterStatus) ([]Node, error) {
+func (p *CommandPlatform) ListNodes(_ context.Context, status *seguepb.ClusterStatus) (_ []Node, err error) {
 	if p.nodes = nil; status == nil {
 		return nil, nil
 	}
 	for _, node := range status.GetNodes() {
 		registration := node.GetRegistration()
 		if entry, _ := p.findEntry(registration.GetId()); entry.Role != registration.GetRole() {
-			return nil, fmt.Errorf("the inventory lacks the line `%s %s` of a running node",
-				registration.GetId(), registration.GetRole())
+			err = cmp.Or(err, fmt.Errorf("the inventory lacks the line `%s %s` of a running node",
+				registration.GetId(), registration.GetRole()))
 		}
 	}
 	for _, entry := range p.config.Inventory {
 		node := Node{ID: entry.ID, Role: entry.Role, Status: admin.FindNode(status, entry.ID)}
 		registration, command := node.Status.GetRegistration(), p.commands[entry.ID]
 		node.IsStopping = command != nil && node.Status != nil && command.incarnation == registration.GetIncarnation()
+		if node.IsStopping {
+			node.Command = CommandRunning
+			if command.isDone() {
+				node.Command = CommandEnded
+			}
+		}
 		switch {
 		case !hasRole(p.config.Generation, entry.Role):
 			if node.Status == nil {
@@ -134,15 +140,15 @@ func (p *CommandPlatform) ListNodes(_ context.Context, status *seguepb.ClusterSt
 			node.Status = nil
 		case node.Status == nil || p.isTarget(registration):
 		case command != nil && command.incarnation != 0:
-			return nil, fmt.Errorf("%s has restarted on generation %d, build %s, expected generation %d, build %s; "+
+			err = cmp.Or(err, fmt.Errorf("%s has restarted on generation %d, build %s, expected generation %d, build %s; "+
 				"correct the restart command, --to or --build", entry.ID, registration.GetGeneration(),
-				admin.GetBuild(registration), p.config.Generation, cmp.Or(p.config.Build, "any"))
+				admin.GetBuild(registration), p.config.Generation, cmp.Or(p.config.Build, "any")))
 		default:
 			node.Action = Restart
 		}
 		p.nodes = append(p.nodes, node)
 	}
-	return slices.Clone(p.nodes), nil
+	return slices.Clone(p.nodes), err
 }
 
 // AddNodes implements Platform.

@@ -30,7 +30,19 @@ type Node struct {
 	Status *seguepb.NodeStatus
 	// IsStopping is set once the process has been told to stop.
 	IsStopping bool
+	// Command is the state of the command that IsStopping refers to. Unlike a signal, it may have no effect.
+	Command CommandState
 }
+
+// CommandState is the state of a command that is to stop a process which still runs.
+type CommandState int
+
+// The states of a command.
+const (
+	NoCommand CommandState = iota
+	CommandRunning
+	CommandEnded
+)
 
 // Platform starts and stops the processes of one target. One goroutine calls its methods, and none of them waits
 // for a process.
@@ -38,6 +50,7 @@ type Platform interface {
 	// AddNodes starts the nodes of the roles that only the target has.
 	AddNodes(ctx context.Context) error
 	// ListNodes omits the nodes that have been retired. status is nil if no coordinator answers.
+	// It may return the nodes beside an error.
 	ListNodes(ctx context.Context, status *seguepb.ClusterStatus) ([]Node, error)
 	// StopNodes begins the Action of nodes, which have drain permits. It may leave some for a later call.
 	StopNodes(ctx context.Context, nodes []Node) error

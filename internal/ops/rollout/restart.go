@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
@@ -69,26 +70,54 @@ func refuseDecommissionedNodes(next step) step {
 	}
 }
 
-// withdrawDrainRequests returns to service the nodes that a failed rollout will not stop.
+// withdrawDrainRequests returns to service the nodes that a failed rollout will not stop. Until ctx ends, it waits for
+// the commands of the nodes that still run, since each may fail.
 func (r *rollout) withdrawDrainRequests(ctx context.Context) error {
-	if !slices.ContainsFunc(r.nodes, func(node Node) bool { return node.Action != Keep }) {
-		return nil
+	for reportedMessage := ""; r.hasOutdatedNodes; {
+		stoppingIDs, err := r.cancelUnusedDrains(ctx)
+		if err != nil {
+			return fmt.Errorf("drain requests may remain until `seguectl node drain --cancel ID...`: %w", err)
+		}
+		if len(stoppingIDs) == 0 {
+			break
+		}
+		ids := strings.Join(stoppingIDs, " ")
+		if message := "waiting: the commands of " + ids + " still run"; message != reportedMessage {
+			reportedMessage = message
+			r.reportProgress(message)
+		}
+		if !syncutil.Sleep(ctx, r.options.PollInterval) {
+			return fmt.Errorf("if their commands fail, nodes stay drained until `seguectl node drain --cancel %s`", ids)
+		}
 	}
+	return nil
+}
+
+// cancelUnusedDrains returns the nodes whose commands still run. A command that has ended may have sent SIGTERM, and
+// the coordinator then keeps that node's permit.
+func (r *rollout) cancelUnusedDrains(ctx context.Context) (stoppingIDs []string, err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	status, err := r.client.GetStatus(ctx)
-	var nodes []Node
-	if err == nil {
-		// A failure of the platform has been reported already, and the previous listing then serves.
-		if nodes, err = r.platform.ListNodes(ctx, status); err != nil {
-			nodes = r.nodes
-		}
-		err = r.cancelDrains(ctx, slices.DeleteFunc(nodes, func(node Node) bool { return node.Action == Keep }))
-	}
 	if err != nil {
-		return fmt.Errorf("drain requests may remain until `seguectl node drain --cancel ID...`: %w", err)
+		return nil, err
 	}
-	return nil
+	// A failure of the platform has been reported already. Without a listing, the previous one serves.
+	nodes, _ := r.platform.ListNodes(ctx, status)
+	isCurrent := len(nodes) > 0
+	if !isCurrent {
+		nodes = r.nodes
+	}
+	var unused []Node
+	for _, node := range nodes {
+		switch {
+		case node.Command == CommandRunning && isCurrent:
+			stoppingIDs = append(stoppingIDs, node.ID)
+		case node.Command == CommandEnded || node.Action != Keep && !node.IsStopping:
+			unused = append(unused, Node{ID: node.ID, Status: admin.FindNode(status, node.ID)})
+		}
+	}
+	return stoppingIDs, r.cancelDrains(ctx, unused)
 }
 
 func (r *rollout) cancelDrains(ctx context.Context, nodes []Node) error {
