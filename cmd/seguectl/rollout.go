@@ -126,7 +126,11 @@ func newRunCommand(connection *connectionFlags) *cobra.Command {
 		}
 		err = flags.runProcedure(ctx, client, command, rollout.Upgrade, admin.FindNewestGeneration(cluster))
 		if errors.Is(err, rollout.ErrHalted) {
-			return fmt.Errorf("%w\nRepeat the command to continue, or run `seguectl upgrade rollback`", err)
+			remedy := "`seguectl upgrade rollback`"
+			if release := flags.kubernetes.Release; release != "" {
+				remedy = fmt.Sprintf("`helm rollback %s` and then `seguectl upgrade rollback --kubernetes %[1]s`", release)
+			}
+			return fmt.Errorf("%w\nRepeat the command to continue, or run %s", err, remedy)
 		}
 		return err
 	}
@@ -172,7 +176,8 @@ func newRollbackCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "rollback",
 		Short: "Cancel a finalization, and restart every node on the previous release",
 		Long: "Cancels a finalization, and restarts every node on the generation that the cluster writes, or with --build\n" +
-			"on an earlier build of it. Under a committed gate, it needs --to or --build. Repeat it to continue.",
+			"on an earlier build of it. Under a committed gate, it needs --to or --build. With --kubernetes, run\n" +
+			"`helm rollback` first. Repeat it to continue.",
 		Args: cobra.NoArgs,
 		RunE: connection.runWithClient(run),
 	}

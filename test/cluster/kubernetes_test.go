@@ -190,6 +190,14 @@ func (k *kubernetesTest) requireValidStatefulSets(generation uint32) {
 	}
 }
 
+func (k *kubernetesTest) requireRollbackRefusal(expectedProblem string) {
+	output, err := k.newCommand(filepath.Join(binDirectory, "seguectl"),
+		"upgrade", "rollback", "--kubernetes=shop", "--dir", k.Directory()).CombinedOutput()
+	require.Error(k.t, err, "%s", output)
+	require.Contains(k.t, string(output), expectedProblem)
+	require.Contains(k.t, string(output), "Run `helm rollback shop` first")
+}
+
 func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) {
 	t.Parallel()
 	k := startKubernetes(t)
@@ -202,10 +210,12 @@ func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) 
 	run := []string{"upgrade", "run", "--kubernetes=shop", "--canary-duration=100ms", "--max-search-p99=0"}
 
 	k.applyChart(2)
+	k.requireRollbackRefusal("is not older than pod")
 	items.runUnderLoad(func() error { return k.interruptAndRepeat("restart shop-query-", k.environment, run...) })
 	k.requireNodes(2, "stream")
 	require.NotContains(t, k.runProgram("kubectl", "get", "statefulsets"), "shop-index")
 
+	k.requireRollbackRefusal("every pod has the newest template")
 	k.runProgram("helm", "rollback", "shop")
 	items.runUnderLoad(func() error {
 		return k.interruptAndRepeat("restart shop-proxy-", k.environment, "upgrade", "rollback", "--kubernetes=shop")
@@ -224,11 +234,15 @@ func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) 
 		"--set=roles.coordinator.env.SEGUE_GC_GRACE_PERIOD=1s",
 		"--set=roles.query.env.SEGUE_LOG_LEVEL=warn",
 	)
+	k.requireRollbackRefusal("shop-query (generation 2) is not older than pod")
 	output := k.runProgram(filepath.Join(binDirectory, "seguectl"), append(run, "--dir", k.Directory())...)
 	require.Contains(t, output, "restart shop-query-1")
 	require.NotContains(t, output, "restart shop-proxy")
 	k.requireNodes(2, "stream")
 	items.checkRows()
+	k.runProgram("helm", "rollback", "shop")
+	require.Contains(t, k.runProgram(filepath.Join(binDirectory, "seguectl"),
+		"upgrade", "rollback", "--kubernetes=shop", "--dir", k.Directory()), "restart shop-query-1")
 	k.requireSecretsOutdatePods()
 }
 

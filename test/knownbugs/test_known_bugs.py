@@ -47,7 +47,7 @@ CASES = [
     ("BUG-2327", "stalled_log_reader_hangs_leader"),
     ("BUG-2329", "rejected_chunk_stalls_other_writes"),
     ("BUG-2824", "cut_off_proxy_leaves_rest_calls_hanging"),
-    ("BUG-2401", "kubernetes_rollback_completes_upgrade"),
+    ("BUG-2423", "kubernetes_run_fails_with_interactive_delete"),
     ("BUG-2407", "unconnected_canary_hangs_run_and_rollback"),
     ("BUG-2421", "decommission_puts_replicas_in_one_zone"),
     ("BUG-2603", "restarted_replica_reads_flushed_chunks"),

@@ -20,6 +20,8 @@ import (
 const (
 	roleLabel       = "app.kubernetes.io/component"
 	generationLabel = "segue.io/generation"
+	// revisionLabel is set by Kubernetes, to the name of a pod's ControllerRevision.
+	revisionLabel   = "controller-revision-hash"
 	releaseSelector = "app.kubernetes.io/name=segue,app.kubernetes.io/instance="
 )
 
@@ -52,11 +54,12 @@ type KubernetesPlatform struct {
 	firstRestartCounts map[string]int
 }
 
-// kubernetesObject has the fields of a StatefulSet or a pod that a rollout reads.
+// kubernetesObject has the fields of a StatefulSet, a pod or a ControllerRevision that a rollout reads.
 type kubernetesObject struct {
 	Kind     string
 	Metadata struct {
 		Name, Namespace, UID, DeletionTimestamp string
+		CreationTimestamp                       time.Time
 		Generation                              int64
 		Labels                                  map[string]string
 	}
@@ -198,7 +201,7 @@ func (p *KubernetesPlatform) ListNodes(ctx context.Context, status *seguepb.Clus
 			}
 			if isRetired {
 				node.Action = Retire
-			} else if pod.Kind != "" && pod.Metadata.Labels["controller-revision-hash"] != set.Status.UpdateRevision {
+			} else if pod.Kind != "" && pod.Metadata.Labels[revisionLabel] != set.Status.UpdateRevision {
 				node.Action = Restart
 			}
 			nodes = append(nodes, node)

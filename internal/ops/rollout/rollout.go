@@ -140,6 +140,11 @@ func Upgrade(ctx context.Context, client Client, platform Platform, options Opti
 // Rollback cancels a finalization, and restarts the nodes on the target. If the gate is committed to a later
 // generation, it changes nothing and returns admin.ErrRefused.
 func Rollback(ctx context.Context, client Client, platform Platform, options Options) error {
+	if kubernetes, isKubernetes := platform.(*KubernetesPlatform); isKubernetes {
+		if err := kubernetes.checkTemplatesRolledBack(ctx); err != nil {
+			return err
+		}
+	}
 	r := newRollout(client, platform, options)
 	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.reopenGate)); err != nil {
 		return err

@@ -1,0 +1,16 @@
+# BUG-2401: on Kubernetes, a rollback put the halted release on every node
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** After a halt, the operator ran the recommended `upgrade rollback` without `helm rollback`. It restarted every node on the halted release, without a canary, and succeeded.
+
+**Cause.** Both commands take their target from the pod templates, and nothing checked the direction.
+
+**Fix.** The rollback refuses a template that is not older than an outdated pod, and a release whose pods all have the newest templates. The generation decides, and then the creation time of the
+ControllerRevisions; their numbers cannot, because a return to a template gives it the highest one. The halt's message names `helm rollback`.
+
+Limit: after `helm upgrade` to a template that the StatefulSet had earlier, a rollback continues toward that template.
+
+**Test.** `TestKubernetesRollbackNeedsTemplatesThatAreOlderThanThePods`, and `TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill` on a real API server.
+
+**Cost.** The operator needs the permission to list ControllerRevisions.
