@@ -128,7 +128,10 @@ func newRunCommand(connection *connectionFlags) *cobra.Command {
 		if errors.Is(err, rollout.ErrHalted) {
 			remedy := "`seguectl upgrade rollback`"
 			if release := flags.kubernetes.Release; release != "" {
-				remedy = fmt.Sprintf("`helm rollback %s` and then `seguectl upgrade rollback --kubernetes %[1]s`", release)
+				remedy = fmt.Sprintf(
+					"`helm rollback %s` and then `seguectl upgrade rollback --kubernetes %[1]s`",
+					release,
+				)
 			}
 			return fmt.Errorf("%w\nRepeat the command to continue, or run %s", err, remedy)
 		}

@@ -28,7 +28,7 @@ const (
 	// comparedShardCount bounds the shards of a collection of which one task's rows are compared.
 	comparedShardCount = 4
 	// shortageTimeout is how long a rehearsal waits for a node's memory or disk before it reports the shortage.
-	shortageTimeout      = 3 * time.Second
+	shortageTimeout = 3 * time.Second
 	// auditTimeout is how long a rehearsal waits for the first audits of a term.
 	auditTimeout         = 5 * time.Minute
 	cleanupTimeout       = time.Minute
@@ -186,8 +186,11 @@ func newDamageError(subject string, damage error) error {
 func (r *rehearsal) checkAuditedLocked() error {
 	for _, collection := range r.audited {
 		if !collection.IsIntact && !collection.Dropped && r.collections[collection.ID] != nil {
-			return status.Errorf(codes.FailedPrecondition,
-				"cannot rehearse, because collection %s has not passed its audit; see `seguectl status`", collection.Name)
+			return status.Errorf(
+				codes.FailedPrecondition,
+				"cannot rehearse, because collection %s has not passed its audit; see `seguectl status`",
+				collection.Name,
+			)
 		}
 	}
 	return nil

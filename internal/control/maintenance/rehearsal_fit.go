@@ -61,7 +61,8 @@ func (r *rehearsal) checkNodesFit(ctx context.Context, demands []shardDemand) er
 		for _, predicted := range r.result.Nodes {
 			// A worker starts fewer tasks if it has less memory, so its peak is no demand.
 			isWorker := r.runner.Pool.Nodes[predicted.GetId()].HasCapability(node.CapabilityCompact)
-			if limit := predicted.GetMemoryLimitBytes(); !isWorker && limit > 0 && predicted.GetPeakMemoryBytes() > limit {
+			if limit := predicted.GetMemoryLimitBytes(); !isWorker && limit > 0 &&
+				predicted.GetPeakMemoryBytes() > limit {
 				r.result.Shortages = append(r.result.Shortages, fmt.Sprintf(
 					"node %s has a memory limit of %d MiB, and its forecast is %d MiB",
 					predicted.GetId(), limit>>20, predicted.GetPeakMemoryBytes()>>20+1))
@@ -100,7 +101,10 @@ func (h *headroom) admitsDemandWhenIdle(nodeID string, demand compaction.Demand,
 	report := h.nodes[nodeID].Report
 	if reserved := h.sumReservations(nodeID); report != nil && reserved != (compaction.Demand{}) {
 		report = proto.CloneOf(report)
-		report.MemoryAvailableBytes = min(report.GetMemoryAvailableBytes()+reserved.MemoryBytes, report.GetMemoryLimitBytes())
+		report.MemoryAvailableBytes = min(
+			report.GetMemoryAvailableBytes()+reserved.MemoryBytes,
+			report.GetMemoryLimitBytes(),
+		)
 		if report.CacheFreeBytes != nil {
 			*report.CacheFreeBytes += reserved.DiskBytes
 		}

@@ -49,10 +49,15 @@ func TestRehearsalNamesAQueryNodeWhoseShardItDoesNotSample(t *testing.T) {
 			collectionID := c.createCollection("c", comparedShardCount+2, noMetric)
 			c.insertAndFlush(collectionID, 0, 1000)
 			shards := c.mirror.GetCollection(collectionID).GetShards()
-			resources.Replicas = []*seguepb.ReplicaReport{{CollectionId: collectionID, ShardId: shards[len(shards)-1].GetId()}}
+			resources.Replicas = []*seguepb.ReplicaReport{
+				{CollectionId: collectionID, ShardId: shards[len(shards)-1].GetId()},
+			}
 			c.change(func() { c.nodes["query"].resources = resources })
 			time.Sleep(time.Minute)
-			result, err := c.manager.RehearseUpgrade(t.Context(), &seguepb.RehearsalRequest{TargetGeneration: 2, DurationMs: 1})
+			result, err := c.manager.RehearseUpgrade(
+				t.Context(),
+				&seguepb.RehearsalRequest{TargetGeneration: 2, DurationMs: 1},
+			)
 			require.NoError(t, err)
 			require.Len(t, result.GetShortages(), 1, expected)
 			require.Contains(t, result.GetShortages()[0], expected)
@@ -76,7 +81,11 @@ func TestKnownBugRehearsalPassesAQueryNodeWithinTheErrorOfItsForecast(t *testing
 		for _, predicted := range result.GetNodes() {
 			peakBytes := float64(predicted.GetPeakMemoryBytes()) / forecastFraction
 			if predicted.GetId() == "query" && peakBytes > limitBytes && len(result.GetShortages()) == 0 {
-				violation = fmt.Errorf("the rehearsal passes a node that may need %.0f of %d bytes", peakBytes, limitBytes)
+				violation = fmt.Errorf(
+					"the rehearsal passes a node that may need %.0f of %d bytes",
+					peakBytes,
+					limitBytes,
+				)
 			}
 		}
 		knownbug.ExpectFailure(t, "BUG-2834", violation)

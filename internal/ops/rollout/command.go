@@ -140,9 +140,12 @@ func (p *CommandPlatform) ListNodes(_ context.Context, status *seguepb.ClusterSt
 			node.Status = nil
 		case node.Status == nil || p.isTarget(registration):
 		case command != nil && command.incarnation != 0:
-			err = cmp.Or(err, fmt.Errorf("%s has restarted on generation %d, build %s, expected generation %d, build %s; "+
-				"correct the restart command, --to or --build", entry.ID, registration.GetGeneration(),
-				admin.GetBuild(registration), p.config.Generation, cmp.Or(p.config.Build, "any")))
+			err = cmp.Or(
+				err,
+				fmt.Errorf("%s has restarted on generation %d, build %s, expected generation %d, build %s; "+
+					"correct the restart command, --to or --build", entry.ID, registration.GetGeneration(),
+					admin.GetBuild(registration), p.config.Generation, cmp.Or(p.config.Build, "any")),
+			)
 		default:
 			node.Action = Restart
 		}

@@ -56,8 +56,13 @@ func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject) s
 			isPodNewer := pod.getGeneration() > p.generation ||
 				pod.getGeneration() == p.generation && isKnown && creationTimes[revisionName].After(templateTime)
 			if !isPodNewer {
-				return fmt.Sprintf("the template of StatefulSet %s (generation %d) is not older than pod %s (generation %d)",
-					set.Metadata.Name, p.generation, pod.Metadata.Name, pod.getGeneration())
+				return fmt.Sprintf(
+					"the template of StatefulSet %s (generation %d) is not older than pod %s (generation %d)",
+					set.Metadata.Name,
+					p.generation,
+					pod.Metadata.Name,
+					pod.getGeneration(),
+				)
 			}
 			isRolledBack = true
 		}
