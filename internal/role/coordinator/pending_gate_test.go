@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
+	"github.com/segue-db/segue/internal/model/feature"
 )
 
 func (c *testCluster) storeGate(stored *seguepb.Gate) {
@@ -22,6 +23,7 @@ func TestFinalizeWithoutATargetRefusesAGateThatIsPendingForGeneration3(t *testin
 	for _, state := range []seguepb.GateState{gate.Proposed, gate.Armed} {
 		for _, generation := range []uint32{1, 2} {
 			runSimulation(t, Config{}, func(c *testCluster) {
+				c.addedFeatures = feature.GetSupported()
 				c.startNodes(3, 2)
 				c.storeGate(&seguepb.Gate{State: state, Generation: generation, TargetGeneration: 3})
 				for _, dryRun := range []bool{true, false} {
@@ -39,6 +41,7 @@ func TestFinalizeWithoutATargetRefusesAGateThatIsPendingForGeneration3(t *testin
 
 func TestFinalizeWithoutATargetDoesNotArmAConcurrentProposalOfGeneration3(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
+		c.addedFeatures = feature.GetSupported()
 		c.startNodes(3, 2)
 		c.getTerm().upgrader.listRegistrations = func(ctx context.Context) ([]*seguepb.NodeRegistration, error) {
 			c.storeGate(&seguepb.Gate{State: gate.Proposed, Generation: 1, TargetGeneration: 3})
@@ -51,6 +54,7 @@ func TestFinalizeWithoutATargetDoesNotArmAConcurrentProposalOfGeneration3(t *tes
 
 func TestNewerNodesAllowNoRollbackAfterACommitOrDuringADowngrade(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
+		c.addedFeatures = feature.GetSupported()
 		c.startNodes(3, 2)
 		c.storeGate(&seguepb.Gate{State: gate.Armed, Generation: 1, TargetGeneration: 2})
 		require.True(c, c.getStatus().GetRollbackAllowed())

@@ -38,10 +38,13 @@ class Balancer(grpc.GenericRpcHandler):
         method = self.channels[agent].unary_unary(details.method)
         method_name = details.method.rpartition("/")[2]
         self.keys.setdefault(method_name, []).append(headers.get("idempotency-key"))
-        response = self.handle_call(
-            method_name,
-            lambda: method(request, metadata=list(headers.items())),
-        )
+        try:
+            response = self.handle_call(
+                method_name,
+                lambda: method(request, metadata=list(headers.items())),
+            )
+        except grpc.RpcError as error:
+            context.abort(error.code(), error.details())
         if response is None:
             context.abort(grpc.StatusCode.UNAVAILABLE, "the balancer has no response")
         return response

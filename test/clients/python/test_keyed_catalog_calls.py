@@ -50,8 +50,8 @@ def test_resent_catalog_call_has_its_key_and_keeps_a_refilled_partition(
     keys: dict[str, list[str | None]] = {}
 
     def lose_first_response(method: str, forward: Callable[[], bytes]) -> bytes | None:
-        response = forward()
         attempt_counts[method] += 1
+        response = forward()
         if method not in CATALOG_METHODS or attempt_counts[method] > 1:
             return response
         if method == "DropPartition":
