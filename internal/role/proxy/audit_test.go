@@ -45,7 +45,7 @@ func TestAuditedClassGetsTheEffortOfTheCalibration(t *testing.T) {
 	require.Zero(t, r.router.table.Load().byID[1].latencies[heavyRead].estimate.Load())
 
 	require.Eventually(t, func() bool {
-		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
+		_, isGranted := r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, readClock())
 		return isGranted
 	}, testTimeout, time.Millisecond, "the grant prevents further audits")
 	r.auditor.applyCalibration(&seguepb.EffortCalibration{
@@ -87,8 +87,10 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		}
 		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
 		search.selectCalibratedEffort()
-		search.startAudit(false)
-		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
+		for range 200 {
+			search.startAudit(false)
+		}
+		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, readClock())
 		require.Equal(t, test.isAudited, !isIdle, name)
 	}
 }
@@ -107,7 +109,7 @@ func TestExactAnswerStartsNoAuditSearch(t *testing.T) {
 		mock.setHook(dropResponse)
 		search.selectCalibratedEffort()
 		search.finishClassifiedSearch(time.Millisecond, true)
-		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, readClock())
+		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, readClock())
 		require.True(t, isIdle, "effort %d", effort)
 		report := &seguepb.NodeReport{DirectiveRevision: 1}
 		if r.auditor.fillReport(report, readClock()); effort == recall.MinEffort {

@@ -72,7 +72,7 @@ func TestSearchCarriesProbesOnceTheCodebookIsLoadedAndNeverWaitsForIt(t *testing
 	require.NoError(t, err)
 	r.router.codebooks.files = files
 	// The requests of an audit would replace lastRequest.
-	r.auditor.budget.TryAcquire(&recall.Account{}, nil, 0)
+	r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, 0)
 	collection := makeCollection(nodes[:1], nodes[1:])
 	collection.Collection.Codebooks = []*seguepb.CodebookReference{
 		{Id: 9, FieldId: 101, Active: true, File: &seguepb.FileReference{

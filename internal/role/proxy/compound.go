@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -122,8 +123,10 @@ func (r *read) prepareSubSearches(ctx context.Context) {
 
 // recordSearchTimes credits the class of each sub-search with an equal part of nodeTime.
 func (p *compoundPlan) recordSearchTimes(nodeTime time.Duration) {
-	for index := range p.searches {
-		p.searches[index].finishClassifiedSearch(nodeTime/time.Duration(len(p.searches)), false)
+	// A class that is not busy has one audit at a time, which must not always be that of the first sub-search.
+	firstIndex := rand.IntN(len(p.searches))
+	for offset := range p.searches {
+		p.searches[(firstIndex+offset)%len(p.searches)].finishClassifiedSearch(nodeTime/time.Duration(len(p.searches)), false)
 	}
 }
 

@@ -31,6 +31,7 @@ func TestAuditsStayWithinTheirBudget(t *testing.T) {
 			if grant, isGranted := budget.TryAcquire(
 				&account,
 				&seguepb.ClassEffort{IsSettled: test.isSettled},
+				1,
 				now,
 			); isGranted {
 				require.True(t, grant.IsBusy == test.isBusy || now < TickInterval, name)
@@ -56,10 +57,10 @@ func TestSlowAuditsOfAnUnsettledClassUseTheirBudget(t *testing.T) {
 			budget.Release(grant, auditTime, now)
 			auditCount++
 		}
-		if grant, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, now); isGranted {
+		if grant, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 1, now); isGranted {
 			grantsByEndTime[now+auditLatency] = grant
 		}
-		require.LessOrEqual(t, len(grantsByEndTime), maxUrgentAudits)
+		require.LessOrEqual(t, len(grantsByEndTime), maxBusyGrants)
 		account.AddSearch(1, searchTime, &seguepb.ClassEffort{})
 	}
 	require.InEpsilon(t, float64(searchCount*searchTime/urgentDivisor/auditTime), auditCount, 0.25)
@@ -68,13 +69,13 @@ func TestSlowAuditsOfAnUnsettledClassUseTheirBudget(t *testing.T) {
 func TestOneOrdinaryAuditRunsAtATimeAndRepresentsTheSearchesSinceTheLast(t *testing.T) {
 	var budget Budget
 	var account Account
-	first, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
+	first, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 1, 0)
 	require.True(t, isGranted)
 	account.AddSearch(3, time.Millisecond, nil)
-	_, isGranted = budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
+	_, isGranted = budget.TryAcquire(&account, &seguepb.ClassEffort{}, 1, 0)
 	require.False(t, isGranted)
 	budget.Release(first, time.Millisecond, 0)
-	second, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 0)
+	second, isGranted := budget.TryAcquire(&account, &seguepb.ClassEffort{}, 1, 0)
 	require.True(t, isGranted)
 	require.EqualValues(t, 3, second.SearchCount)
 }
@@ -85,7 +86,7 @@ func TestFirstProofTakesFewSearchesAndItsBudgetEnds(t *testing.T) {
 	var account Account
 	countAudits := func(searchCount int) (auditCount int) {
 		for range searchCount {
-			if grant, isGranted := budget.TryAcquire(&account, nil, 0); isGranted {
+			if grant, isGranted := budget.TryAcquire(&account, nil, 1, 0); isGranted {
 				_, err := grant.GetReferences().MeasureLosses(ivf.DefaultEffort, func(ivf.Effort) ([]Hit, error) {
 					return nil, nil
 				})
@@ -126,7 +127,7 @@ func TestFirstAuditsOfManyRareClassesStayWithinTheBudgetOfTheirPool(t *testing.T
 		account := &accounts[index%len(accounts)]
 		account.Pool = pool
 		account.Tick()
-		if grant, isGranted := budget.TryAcquire(account, nil, 0); isGranted {
+		if grant, isGranted := budget.TryAcquire(account, nil, 1, 0); isGranted {
 			usedTime += auditTime
 			budget.Release(grant, auditTime, 0)
 		}

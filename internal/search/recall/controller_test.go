@@ -159,10 +159,10 @@ func TestHardClassAmongEasyOnesNeedsItsOwnProof(t *testing.T) {
 func (s *simulation) runSearches(maxSearchCount int, drawLosses workload) (searchCount, auditCount int) {
 	const searchTime, auditTime = time.Millisecond, searchesPerAudit * time.Millisecond
 	var budget Budget
-	var account Account
-	account.AddSearch(minBusyCount, 0, nil)
+	account := Account{Seed: s.random.Uint64()}
+	account.AddSearch(minBusyCount, minBusyCount*searchTime, nil)
 	for entry, effort := s.findEntry(), s.getEffort(); searchCount < maxSearchCount && GetEffort(entry) == effort; {
-		if grant, isGranted := budget.TryAcquire(&account, entry, 0); isGranted {
+		if grant, isGranted := budget.TryAcquire(&account, entry, 1, 0); isGranted {
 			losses := drawLosses(s.random)
 			audit := &seguepb.RecallAudit{
 				ClassId: s.classID,

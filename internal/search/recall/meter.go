@@ -26,6 +26,7 @@ type auditSums struct {
 type stratum struct {
 	classID uint64
 	effort  uint32
+	isBusy  bool
 }
 
 // stratumSums are decayed sums. The searches weight the stratum as a whole: those of one audit depend on the cost of
@@ -61,7 +62,7 @@ func (m *Meter) AddAudit(audit *seguepb.RecallAudit, now time.Duration) {
 			delete(sums.strata, key)
 		}
 	}
-	key := stratum{audit.GetClassId(), audit.GetEffort()}
+	key := stratum{audit.GetClassId(), audit.GetEffort(), audit.GetIsBusy()}
 	added := sums.strata[key]
 	if added == nil {
 		added = &stratumSums{}
