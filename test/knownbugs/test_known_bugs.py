@@ -41,7 +41,6 @@ CASES = [
     ("BUG-3009", "java_discards_field_and_partition"),
     ("BUG-3013", "query_iterator_pages_by_former_key"),
     ("BUG-3012", "proxy_without_leader_fails_reads_after_split"),
-    ("BUG-2214", "grouping_by_category_misses_nearest_groups"),
     ("BUG-2319", "string_fields_exhaust_open_files"),
     ("BUG-2324", "leader_change_postpones_flush"),
     ("BUG-2327", "stalled_log_reader_hangs_leader"),

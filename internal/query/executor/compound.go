@@ -45,7 +45,7 @@ func (e *executor) executeCompound(ctx context.Context) error {
 func (e *executor) executeUngrouped(ctx context.Context, sub *seguepb.SubSearch) error {
 	hits, hitCounts, err := e.findHits(ctx, &seguepb.ReadRequest{
 		Search: sub.GetSearch(), Filter: sub.GetFilter(), Limit: sub.GetLimit(),
-	}, groupQuota{})
+	})
 	if err != nil {
 		return err
 	}
@@ -54,11 +54,11 @@ func (e *executor) executeUngrouped(ctx context.Context, sub *seguepb.SubSearch)
 
 // findHits runs a plain search on the views of e. The output field of request, if it has one, defines the groups.
 func (e *executor) findHits(
-	ctx context.Context, request *seguepb.ReadRequest, quota groupQuota,
+	ctx context.Context, request *seguepb.ReadRequest,
 ) (hits []locatedHit, hitCounts []uint32, err error) {
 	request.RequiredFeatures = e.request.GetRequiredFeatures()
 	child := e.acquireChild(request)
-	child.response, child.quota = responsePool.Get().(*seguepb.ReadResponse), quota
+	child.response = responsePool.Get().(*seguepb.ReadResponse)
 	if err = child.execute(ctx); err == nil {
 		hits, hitCounts = make([]locatedHit, len(child.hits)), append(hitCounts, child.response.HitCounts...)
 		for index, hit := range child.hits {

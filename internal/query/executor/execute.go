@@ -129,7 +129,6 @@ type executor struct {
 	targets []filter.IndexTarget
 
 	query         ivf.Query
-	quota         groupQuota
 	vectorSources []ivf.Source
 	// readLog has the vectors, codes and keys that a search has read.
 	readLog   filecache.ReadLog

@@ -11,7 +11,6 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // A round fetches a multiple of the rows that its open groups can hold. The multiple affects only the cost; see
@@ -124,47 +123,25 @@ func compareLocatedHits(left, right locatedHit) int {
 	return column.CompareKeys(left.part.GetKeys(), left.row, right.part.GetKeys(), right.row)
 }
 
-// fillGroups repeats query without the full groups, until every group is full or no row remains. A plain round that is
-// not the last has more hits than the open groups can hold, so it fills a group or completes the set of groups. Once a
-// group is known, a round with a quota for each group comes first, and usually fills all.
+// fillGroups repeats query without the full groups, until every group is full or no row remains. A round that is not
+// the last has more hits than the open groups can hold, so it fills a group or completes the set of groups. Each round
+// is a plain search, which ends by the stopping rule.
 func (e *executor) fillGroups(
 	ctx context.Context, groups *groupSet, query *seguepb.Search, rowFilter *seguepb.Expression,
 ) error {
-	runRound := func(hitLimit int, quota groupQuota) (hitCount int, err error) {
+	for fetchFactor := firstFetchFactor; groups.fullCount < groups.limit; {
+		earlierFullCount := groups.fullCount
+		hitLimit := min(fetchFactor*(groups.limit-groups.fullCount)*groups.size, MaxSearchLimit)
 		hits, _, err := e.findHits(ctx, &seguepb.ReadRequest{
 			Search: query, Filter: filter.And(rowFilter, groups.matchOpenGroups()), Limit: uint32(hitLimit),
 			OutputFieldIds: []uint32{groups.field.GetId()},
-		}, quota)
-		groups.addRound(hits)
-		return len(hits), err
-	}
-	for fetchFactor := firstFetchFactor; groups.fullCount < groups.limit; {
-		if groups.canUseQuota(query) {
-			quota := groupQuota{filter.GetColumnIndex(e.schema, groups.field.GetId()), groups.size}
-			if _, err := runRound(groups.countOpenRows(), quota); err != nil || groups.fullCount == groups.limit {
-				return err
-			}
-		}
-		earlierFullCount := groups.fullCount
-		hitLimit := min(fetchFactor*groups.countOpenRows(), MaxSearchLimit)
-		if hitCount, err := runRound(hitLimit, groupQuota{}); err != nil || hitCount < hitLimit {
+		})
+		if groups.addRound(hits); err != nil || len(hits) < hitLimit {
 			return err
 		}
 		fetchFactor = min(2*hitLimit/(max(groups.fullCount-earlierFullCount, 1)*groups.size), maxFetchFactor)
 	}
 	return nil
-}
-
-// countOpenRows returns the number of rows that the open groups, and those that are missing, can hold.
-func (g *groupSet) countOpenRows() int { return (g.limit - g.fullCount) * g.size }
-
-// canUseQuota reports whether a search with an ivf.Quota can fill the open groups. If it had to select among groups of
-// several rows, it would rank them by their last rows.
-func (g *groupSet) canUseQuota(query *seguepb.Search) bool {
-	hasRange := query.MinDistance != nil || query.MaxDistance != nil
-	hasGroups := g.size == 1 && len(g.keys) > 0 || len(g.keys) == g.limit
-	return hasGroups && ivf.MinQuotaHits <= g.countOpenRows() && g.countOpenRows() <= ivf.MaxQuotaHits &&
-		!query.GetIsProbeCountFixed() && !hasRange
 }
 
 // splitQueries returns a search for each query vector of search.

@@ -107,7 +107,6 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		Checkpoint:       &e.checkpoint,
 		UsesFloat32:      !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
 		HasOrderedLevels: feature.Set(e.request.GetRequiredFeatures()).Contains(feature.OrderedLevels),
-		Quota:            e.makeQuota(),
 		// An iterator returns rows of equal score by key, also across pages.
 		OmitsResiduals: e.request.GetIteration() != nil,
 	}

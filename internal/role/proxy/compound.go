@@ -105,11 +105,10 @@ func (r *read) prepareSubSearches(ctx context.Context) {
 	probeBytes := 0
 	for index, message := range r.compound.messages {
 		sub := &r.compound.searches[index]
-		sub.reader, sub.admission = r.reader, r.admission
+		sub.reader, sub.admission, sub.grouping = r.reader, r.admission, message.GetGrouping()
 		switch {
-		case len(message.GetGrouping().GetValueCounts()) > 0:
-			// The rows of given groups are usually so few that a node scans them exactly.
-		case probeBytes < maxProbeBytes:
+		// The rows of given groups are usually so few that a node scans them exactly, and needs no probes.
+		case probeBytes < maxProbeBytes && len(sub.grouping.GetValueCounts()) == 0:
 			sub.prepareSearch(ctx)
 		case !sub.search.Exact && !sub.hasKeys:
 			sub.applyEffort()

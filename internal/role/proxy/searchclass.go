@@ -27,6 +27,13 @@ func (p *readPlan) computeClassID(poolID uint64) uint64 {
 		hasRange, uint64(bits.Len(uint(p.getAuditLimit()))), uint64(bits.Len32(p.search.GetMinProbeCount())))
 }
 
+// computeGroupedClassID separates the searches of classID by the field and about the size of their groups, and the read
+// that selects the groups from the one that fills them.
+func computeGroupedClassID(classID uint64, grouping *seguepb.Grouping) uint64 {
+	return hashWords(classID, uint64(grouping.GetFieldId()), uint64(bits.Len32(grouping.GetSize())),
+		uint64(min(len(grouping.GetValueCounts()), 1)))
+}
+
 // getAuditLimit returns the number of hits that an audit of the search compares.
 func (p *readPlan) getAuditLimit() int {
 	return max(p.options.Offset+p.options.Limit, recall.MinHitCount)

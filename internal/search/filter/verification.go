@@ -49,12 +49,6 @@ func (s *Selection) RecordReads() {
 // AddRead adds a value that the caller has read to those of VerifyReads.
 func (s *Selection) AddRead(columnIndex int, row uint32) { s.reads.addRow(columnIndex, int(row)) }
 
-// ReadValue returns the stored form of a value of a column that the program reads, and adds it to those of VerifyReads.
-func (s *Selection) ReadValue(columnIndex int, row uint32) (value []byte, isNull bool) {
-	s.AddRead(columnIndex, row)
-	return s.columns[columnIndex].Bytes(int(row)), s.columns[columnIndex].IsNull(int(row))
-}
-
 // VerifyReads passes the values that were read since its last call to the table's Verifier.
 func (s *Selection) VerifyReads() {
 	for columnIndex, rows := range s.reads.rowsByColumn {

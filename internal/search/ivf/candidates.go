@@ -237,7 +237,7 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 	if len(batch) == 0 || s.query.Checkpoint.ShouldStop(time.Duration(len(batch))*rerankTime) {
 		return
 	}
-	batch = s.sortBatch(s.filterCandidates(s.applyQuotas(batch)))
+	batch = s.sortBatch(s.filterCandidates(batch))
 	var pending [rerankPrefetchRows]storedRow
 	loadedCount := 0
 	for index := range batch {

@@ -43,7 +43,7 @@ type evidenceRow struct {
 func (e *evidence) resetEvidence(query *Query) {
 	e.clearEvidence()
 	e.evidenceCount, e.evidenceLimit = max(minEvidenceRows, int(float32(query.K)*query.HashFraction)), infinity
-	if query.ProbeCount > 0 || query.Quota != nil {
+	if query.ProbeCount > 0 {
 		e.evidenceLimit = -infinity
 	}
 }

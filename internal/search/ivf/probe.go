@@ -41,7 +41,6 @@ func (s *Searcher) probeLists() (isProbing bool) {
 		s.statistics.ProbedLists += p.targetCount - p.probedCount
 		p.probedCount, s.levelFactor = p.targetCount, max(s.levelFactor, float32(p.lastCount)/p.expectedCount)
 		p.mergeEvidence(0)
-		s.recordImprovement(p)
 	}
 	return isProbing
 }

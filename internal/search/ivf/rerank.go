@@ -28,7 +28,6 @@ var noCodeBound = float32(math.NaN())
 // collector is the one top-k of a search.
 type collector struct {
 	hits hitHeap
-	quotaCollector
 	// upperBounds holds the best exact distances and refined upper bounds, one per row.
 	upperBounds boundHeap
 	finalists   []finalist
@@ -71,7 +70,6 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 	c.hits.reset(hitCount, query.CompareTies)
 	c.upperBounds.reset(pruneCount)
 	c.clearFinalists()
-	c.resetQuotas()
 	c.foundCount = 0
 	c.overestimated = c.overestimated[:0]
 	c.minDistance, c.maxDistance, c.hasMaxDistance = -infinity, infinity, query.MaxDistance != nil
@@ -85,10 +83,6 @@ func (c *collector) resetCollector(query *Query, hitCount, pruneCount int, thres
 }
 
 func (s *Searcher) addUpperBound(entry *hitEntry, distance float32) {
-	if s.query.Quota != nil {
-		s.addQuotaBound(entry.Hit, distance)
-		return
-	}
 	if entry.codeBound > distance {
 		distance = entry.codeBound
 	}
@@ -99,12 +93,9 @@ func (s *Searcher) addUpperBound(entry *hitEntry, distance float32) {
 }
 
 func (s *Searcher) addHit(entry hitEntry) {
-	switch {
-	case s.query.Quota != nil:
-		s.addQuotaHit(entry.Hit)
-	case entry.codeBound > entry.Distance:
+	if entry.codeBound > entry.Distance {
 		s.overestimated = append(s.overestimated, entry)
-	default:
+	} else {
 		s.hits.offerEntry(entry)
 	}
 }
@@ -203,7 +194,7 @@ func (s *Searcher) rerankRow(p *plan, entry hitEntry, row *storedRow) {
 	}
 	lower, upper := distance-maxError, distance+maxError
 	switch isBounded := simd.IsFinite(upper - lower); {
-	case isBounded && (lower > s.threshold || s.query.Quota != nil && s.exceedsQuota(entry.Source, entry.Row, lower)):
+	case isBounded && lower > s.threshold:
 	case isBounded && upper < s.minDistance:
 		s.belowRangeCount++
 	case !isBounded || s.query.MinDistance != nil || s.hasMaxDistance:
@@ -237,7 +228,7 @@ func (s *Searcher) scoreFinalists() {
 	}
 	s.addFinalists(s.finalists[:count])
 	// A search that prunes at fewer rows than it returns fills its hits with the next best ones.
-	if rest := s.finalists[count:]; s.query.Quota == nil && len(s.hits.entries)+len(s.overestimated) < s.hits.capacity {
+	if rest := s.finalists[count:]; len(s.hits.entries)+len(s.overestimated) < s.hits.capacity {
 		slices.SortFunc(rest, func(left, right finalist) int { return cmp.Compare(left.Distance, right.Distance) })
 		s.addFinalists(rest[:min(len(rest), s.hits.capacity-len(s.hits.entries))])
 	}

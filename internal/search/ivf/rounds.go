@@ -48,8 +48,6 @@ func (s *Searcher) lacksHits() bool {
 // getGrowth returns the factor by which the next round multiplies the probe count of p, which is 1 if p is done.
 func (s *Searcher) getGrowth(p *plan) float32 {
 	switch {
-	case s.query.Quota != nil:
-		return s.getQuotaGrowth(p)
 	case s.lacksHits():
 		return maxGrowth
 	case s.query.ProbeCount > 0:

@@ -188,10 +188,7 @@ func (s *Searcher) runRounds() (isComplete bool) {
 
 // mergeHits adds the hits of the collector to results.
 func (s *Searcher) mergeHits() {
-	if s.scoreFinalists(); s.query.Quota != nil {
-		s.results = s.selectQuotaHits(append(s.results, s.quotaHits...))
-		return
-	}
+	s.scoreFinalists()
 	if len(s.overestimated) > 0 {
 		s.addOverestimated()
 	}

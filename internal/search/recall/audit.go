@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -11,6 +12,8 @@ import (
 type Hit struct {
 	Key      string
 	Distance float32
+	// Group is the zero value in a search without groups.
+	Group column.GroupKey
 }
 
 // SearchFunc searches the audited query, and returns its hits by ascending distance.
@@ -83,17 +86,22 @@ func compareEfforts(efforts []ivf.Effort, referenceEffort ivf.Effort, search Sea
 }
 
 // computeLoss returns the share of reference that hits lacks. A row that is as near as one of reference replaces it.
+// If reference has the row's group, that must be a row of the same group.
 func computeLoss(hits, reference []Hit) float32 {
 	if len(reference) == 0 {
 		return 0
 	}
-	maxDistance, foundCount := reference[len(reference)-1].Distance, 0
 	// Two replicas can round the distance of a row differently.
-	referenceKeys := make(map[string]bool, len(reference))
+	referenceKeys, groupDistances := make(map[string]bool, len(reference)), map[column.GroupKey]float32{}
 	for _, hit := range reference {
-		referenceKeys[hit.Key] = true
+		referenceKeys[hit.Key], groupDistances[hit.Group] = true, hit.Distance
 	}
+	foundCount := 0
 	for _, hit := range hits {
+		maxDistance, hasGroup := groupDistances[hit.Group]
+		if !hasGroup {
+			maxDistance = reference[len(reference)-1].Distance
+		}
 		if hit.Distance <= maxDistance || referenceKeys[hit.Key] {
 			foundCount++
 		}

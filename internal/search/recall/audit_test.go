@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -28,8 +29,8 @@ func TestMeasureLosses(t *testing.T) {
 		"no match":           {8, [][]Hit{nil}, nil},
 		"stops without loss": {5, [][]Hit{all, withoutTwo, withoutOne, all}, []float32{0.5, 0.25, 0, 0}},
 		"too few hits":       {8, [][]Hit{all, all[:1], all}, []float32{0.75, 0, 0, 0}},
-		"equal distance":     {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"other", 4})}, make([]float32, 4)},
-		"rounded distance":   {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{"4", 4.0001})}, make([]float32, 4)},
+		"equal distance":     {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{Key: "other", Distance: 4})}, make([]float32, 4)},
+		"rounded distance":   {8, [][]Hit{all, append(makeHits(1, 2, 3), Hit{Key: "4", Distance: 4.0001})}, make([]float32, 4)},
 		"concurrent delete": {
 			8, [][]Hit{all, withoutTwo, withoutOne, withoutOne, withoutOne, withoutOne}, []float32{0.25, 0, 0, 0},
 		},
@@ -49,6 +50,15 @@ func TestMeasureLosses(t *testing.T) {
 		require.Equal(t, test.expected, losses, name)
 		require.Len(t, test.results, searchCount, name)
 	}
+}
+
+func TestSecondRowOfAGroupDoesNotReplaceItsNearestRow(t *testing.T) {
+	values := column.Column{Width: 1, Data: []byte{1, 2, 3}}
+	near, far, other := values.GetGroupKey(0), values.GetGroupKey(1), values.GetGroupKey(2)
+	reference := []Hit{{"a", 1, near}, {"b", 5, far}}
+	require.EqualValues(t, 0.5, computeLoss([]Hit{{"second of near", 2, near}, {"b", 5, far}}, reference))
+	require.EqualValues(t, 0.5, computeLoss([]Hit{{"a", 1, near}, {"c", 6, other}}, reference))
+	require.Zero(t, computeLoss([]Hit{{"copy of a", 1, near}, {"c", 5, other}}, reference))
 }
 
 func TestFullReferenceIsRareUnlessTheUsualOneMissesRows(t *testing.T) {

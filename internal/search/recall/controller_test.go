@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
@@ -153,6 +155,27 @@ func TestHardClassAmongEasyOnesNeedsItsOwnProof(t *testing.T) {
 		}
 		require.Less(t, meanLoss, maxLoss, "seed %d", seed)
 	}
+}
+
+func TestKnownBugHardMinorityOfAClassReachesTheTarget(t *testing.T) {
+	const hardShare = 0.05
+	easy, hard := makeWorkload(0.01), makeWorkload(0.3)
+	s := newSimulation(1)
+	s.runAudits(2000, func(random *rand.Rand) [ivf.MaxEffort + 1]float32 {
+		if random.Float64() < hardShare {
+			return hard(random)
+		}
+		return easy(random)
+	})
+	var meanLoss float64
+	for range 1000 {
+		meanLoss += float64(hard(s.random)[s.getEffort()]) / 1000
+	}
+	var violation error
+	if meanLoss > 1-Target {
+		violation = fmt.Errorf("the hard queries have a recall of %.2f at effort %d", 1-meanLoss, s.getEffort())
+	}
+	knownbug.ExpectFailure(t, "BUG-2811", violation)
 }
 
 // runSearches audits within the budget until maxSearchCount or a change of the effort.
