@@ -171,7 +171,9 @@ type ClassEffort struct {
 	ClassId uint64                 `protobuf:"fixed64,1,opt,name=class_id,json=classId,proto3" json:"class_id,omitempty"`
 	Effort  uint32                 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
 	// No change of the effort is likely, so the class gets fewer audits.
-	IsSettled     bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	IsSettled bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// A leader up to 0.6.0 leaves it 0.
+	CollectionId  uint64 `protobuf:"varint,4,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *ClassEffort) GetIsSettled() bool {
 		return x.IsSettled
 	}
 	return false
+}
+
+func (x *ClassEffort) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
 }
 
 // The recent audits of one collection.
@@ -311,12 +320,13 @@ const file_seguepb_recall_proto_rawDesc = "" +
 	"\ais_busy\x18\x06 \x01(\bR\x06isBusyJ\x04\b\a\x10\b\"[\n" +
 	"\x11EffortCalibration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
-	"\aclasses\x18\x02 \x03(\v2\x12.segue.ClassEffortR\aclasses\"_\n" +
+	"\aclasses\x18\x02 \x03(\v2\x12.segue.ClassEffortR\aclasses\"\x84\x01\n" +
 	"\vClassEffort\x12\x19\n" +
 	"\bclass_id\x18\x01 \x01(\x06R\aclassId\x12\x16\n" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x03 \x01(\bR\tisSettled\"\x91\x01\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\x12#\n" +
+	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\"\x91\x01\n" +
 	"\fRecallStatus\x12'\n" +
 	"\x0fcollection_name\x18\x01 \x01(\tR\x0ecollectionName\x12\x16\n" +
 	"\x06recall\x18\x02 \x01(\x01R\x06recall\x12\x1f\n" +

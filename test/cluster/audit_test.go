@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -69,6 +70,12 @@ func TestAuditsLowerTheEffortAndRecallSurvivesAShiftOfTheQueries(t *testing.T) {
 		return report.Recalls["items"]
 	}
 	c.waitUntil("most searches have the lowest effort", func() bool {
+		// An effort falls only with a write.
+		result, err := items.client.Delete(items.ctx, &milvuspb.DeleteRequest{
+			CollectionName: items.name, Expr: fmt.Sprintf("id in [%d]", queryCount/500),
+		})
+		items.requireSuccess(result.GetStatus(), err)
+		delete(vectors, int64(queryCount/500))
 		for range 500 {
 			queryCount++
 			items.searchKeys(makeVariant(queryCount%variantGroupCount, variantRowCount+queryCount), "", recallLimit)

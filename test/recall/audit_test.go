@@ -80,6 +80,7 @@ func (c *collection) measureAuditedRecall(queries []auditedQuery, minProbeCount 
 		})
 		require.NoError(c.t, err)
 		controller.AddAudit(&seguepb.RecallAudit{ClassId: 1, Effort: uint32(effort), Losses: losses, IsBusy: true}, 0)
+		controller.RecordWrites([]uint64{0}, 0)
 		if index >= firstAuditCount {
 			_, auditedShare := c.searchAtEffort(query, effort, minProbeCount)
 			_, fixedShare := c.searchAtEffort(query, recall.MinEffort, minProbeCount)

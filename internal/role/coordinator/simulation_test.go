@@ -66,6 +66,8 @@ type testCluster struct {
 	incarnation        uint64
 	// zones has the zone of each node that starts later, by ID.
 	zones map[string]string
+	// unflushedShards has one element for each write. Every log owner reports them.
+	unflushedShards []*seguepb.ShardLogState
 }
 
 // runSimulation runs test in a synctest bubble, on a cluster that generation 1 has created.
@@ -555,7 +557,8 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 	for _, log := range s.node.directive.GetLogs() {
 		if s.node.hasTakenOver(log) {
 			report.Logs = append(report.Logs, &seguepb.LogReport{
-				Log: log.GetLog(), Active: true, EndSequence: 7, Stalled: s.node.hasStalledLogs,
+				Log: log.GetLog(), Active: true, Stalled: s.node.hasStalledLogs,
+				EndSequence: 7 + uint64(len(s.cluster.unflushedShards)), Shards: s.cluster.unflushedShards,
 			})
 		}
 	}

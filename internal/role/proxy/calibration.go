@@ -13,7 +13,8 @@ import (
 const calibrationLeaderTimeout = 2 * time.Second
 
 // calibrator has the efforts in use. They are the leader's, so that all proxies return the same pages. While there is
-// no leader, or one that predates calibrations, the proxy continues the last calibration with its own audits.
+// no leader, or one that predates calibrations, the proxy continues the last calibration with its own audits. Only
+// the leader learns of all writes, so a proxy that has lost it lowers no effort.
 type calibrator struct {
 	// efforts is indexed by class ID.
 	efforts atomic.Pointer[map[uint64]*seguepb.ClassEffort]
@@ -85,7 +86,10 @@ func (c *calibrator) addAudit(audit *seguepb.RecallAudit, now time.Duration) {
 		c.local = recall.NewController()
 		c.local.MergeCalibration(c.current, now)
 	}
-	c.local.AddAudit(audit, now)
+	if c.local.AddAudit(audit, now); c.received == nil {
+		// The proxies of such a leader disagree on the efforts anyway.
+		c.local.RecordWrites([]uint64{audit.GetCollectionId()}, now)
+	}
 	c.installLocked(c.local.GetCalibration())
 }
 
@@ -93,7 +97,7 @@ func (c *calibrator) expireClasses(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.local != nil {
-		c.local.ExpireClasses(now)
+		c.local.ExpireClasses(now, func(uint64) bool { return c.received != nil })
 		c.installLocked(c.local.GetCalibration())
 	}
 }

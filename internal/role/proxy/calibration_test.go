@@ -30,6 +30,13 @@ func TestProxyCalibratesItselfUnderALeaderThatSendsNoCalibration(t *testing.T) {
 	require.Nil(t, c.findClass(1))
 }
 
+func TestProxyThatHasLostItsLeaderLowersNoEffort(t *testing.T) {
+	var c calibrator
+	c.applyCalibration(&seguepb.EffortCalibration{}, 0)
+	addAudits(&c, 100, 0, calibrationLeaderTimeout)
+	require.Equal(t, ivf.DefaultEffort, recall.GetEffort(c.findClass(1)))
+}
+
 func TestProxyChangesTheLeadersEffortOnlyWhileItCannotReport(t *testing.T) {
 	var c calibrator
 	received := &seguepb.EffortCalibration{Version: 4, Classes: []*seguepb.ClassEffort{{ClassId: 1, Effort: 5}}}

@@ -40,7 +40,8 @@ func makeWorkload(baseLoss float64) workload {
 type simulation struct {
 	*Controller
 	random *rand.Rand
-	isBusy bool
+	// isWritten follows each audit with a write.
+	isBusy, isWritten bool
 	// classID is that of the next audits.
 	classID uint64
 }
@@ -50,6 +51,7 @@ func newSimulation(seed uint64) *simulation {
 		Controller: NewController(),
 		random:     rand.New(rand.NewPCG(seed, 1)),
 		isBusy:     true,
+		isWritten:  true,
 		classID:    testClassID,
 	}
 }
@@ -74,6 +76,9 @@ func (s *simulation) runAudits(auditCount int, drawLosses workload) (meanLoss fl
 			ClassId: s.classID, Effort: uint32(effort), IsBusy: s.isBusy,
 			Losses: losses[MinEffort : max(effort, ivf.DefaultEffort)+1],
 		}, 0)
+		if s.isWritten {
+			s.RecordWrites([]uint64{0}, 0)
+		}
 	}
 	return meanLoss
 }
@@ -268,15 +273,49 @@ func TestClassSettlesAtAnEffortThatItCannotLower(t *testing.T) {
 	require.Zero(t, s.GetCalibration().GetVersion())
 }
 
+func hasNoCollection(uint64) bool    { return false }
+func hasEveryCollection(uint64) bool { return true }
+
+func TestEffortOfUnchangedRowsOnlyRisesAndOnlyForALowRecall(t *testing.T) {
+	s := newSimulation(1)
+	s.isWritten = false
+	s.runAudits(1000, makeWorkload(0))
+	s.RecordWrites([]uint64{1}, 0)
+	require.Equal(t, ivf.DefaultEffort, s.getEffort())
+	require.True(t, s.findEntry().GetIsSettled(), "a proof that awaits a write needs no urgent audits")
+	s.RecordWrites([]uint64{0}, 0)
+	require.Equal(t, MinEffort, s.getEffort())
+
+	s.ExpireClasses(IdleTimeout, hasEveryCollection)
+	require.Equal(t, MinEffort, s.getEffort())
+	s.runAudits(300, makeWorkload(0.3))
+	raisedEffort := s.getEffort()
+	require.Greater(t, raisedEffort, ivf.DefaultEffort)
+	s.runAudits(1000, makeWorkload(0))
+	require.Equal(t, raisedEffort, s.getEffort())
+	s.RecordWrites([]uint64{0}, IdleTimeout)
+	require.Nil(t, s.findEntry())
+}
+
+func TestIdleClassesOfUnchangedRowsDoNotExcludeANewClass(t *testing.T) {
+	controller, calibration := NewController(), &seguepb.EffortCalibration{}
+	for id := range uint64(MaxClassCount) {
+		calibration.Classes = append(calibration.Classes, &seguepb.ClassEffort{ClassId: id, Effort: 5})
+	}
+	controller.MergeCalibration(calibration, 0)
+	controller.ExpireClasses(IdleTimeout, hasEveryCollection)
+	require.Len(t, controller.classes, MaxClassCount-1)
+}
+
 func TestCalibrationKeepsItsPointerUntilTheClassExpires(t *testing.T) {
 	s := newSimulation(1)
 	s.runAudits(100, makeWorkload(0))
 	proved := s.GetCalibration()
 	s.runAudits(100, makeWorkload(0))
 	s.MergeCalibration(proved, 0)
-	s.ExpireClasses(IdleTimeout - time.Second)
+	s.ExpireClasses(IdleTimeout-time.Second, hasNoCollection)
 	require.Same(t, proved, s.GetCalibration())
-	s.ExpireClasses(IdleTimeout)
+	s.ExpireClasses(IdleTimeout, hasNoCollection)
 	require.Empty(t, s.GetCalibration().GetClasses())
 	require.Greater(t, s.GetCalibration().GetVersion(), proved.GetVersion())
 }
