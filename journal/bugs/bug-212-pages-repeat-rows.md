@@ -57,3 +57,13 @@ delete of the first page's rows, it also returned the current first page for `of
 | A node of another release | The same hits as that release, whose recall is too low ([BUG-207](bug-207-recall-of-correlated-rows.md)). A tester saw 2 to 6 repeats in 200 series beside a replica of a3fa6a5. |
 | A flush, the idle rebuild, a move | A method, a stopping point and a pruning margin that do not depend on how the rows are divided into indexes and nodes. That is possible in principle, but replaces the planner. |
 | A new scalar index or copied field | The same, or a first search that waits for the build. Waiting does not suffice, because a node that is short of memory omits these structures. |
+
+## The regression by audits
+
+**Finder.** Two of those testers' scripts, which had passed on d58eb88, failed on 0.6.0 even without their triggers.
+
+**Symptom and cause.** 46 of 3,000 searches of unchanged rows repeated a row. Their first pages had made the class busy, and audits lowered its effort before the later pages.
+
+**Fix.** [An effort falls only together with a write](../search/offset-pages.md#the-effort). That entry has the cost, and the proof for what remains.
+
+**Tests.** `TestEffortOfUnchangedRowsOnlyRisesAndOnlyForALowRecall`, `TestAuditsOfAllProxiesMakeOneCalibrationThatSurvivesRestarts`, `TestOnlyAppendedRowsCountAsWrites`, `TestProxyThatHasLostItsLeaderLowersNoEffort`.

@@ -98,3 +98,16 @@ A node now asks the field's index for each group's row count, and searches class
 
 **Categories of size 3 still miss the target.** Over 20 queries, the last hit of such a search was about the 860th nearest row at the median, and beyond the 14,000th in four. A plain search ends at the 10th.
 In a profile, scanning took 23% and the candidates 45%, of which the quotas were a third. A cutoff for each group in the scan kernel would remove most candidates. It was not built, and by that profile would leave about two thirds of the cost.
+
+## The quota is deleted
+
+The multiple of the improving lists was fitted to SIFT, and had a recall of 0.82 on 200 Gaussian categories ([BUG-2214](../bugs/bug-2214-grouping-misses-nearest-groups.md)).
+
+| Option | Result |
+| --- | --- |
+| A larger multiple | Not tried. It would be fitted to the next data set, since the lists of one category can be any number. |
+| Keep it, and let grouped audits raise the effort | Not built. The usual reference would end by the same rule, and the first thousands of searches would stay wrong. |
+| Confirm it by a plain round without the selected groups, up to the last distance | Not built. That checks the groups, but neither their nearest rows nor the second read, and a group that it adds needs another confirmation. It also spends part of the gain. |
+| **Plain rounds only** | Chosen. It removes about 250 lines, and the quota's branches from every plain search. |
+
+MEASURE_GROUPS

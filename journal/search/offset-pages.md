@@ -51,3 +51,27 @@ nothing removed a difference below a tenth of the rows. The test had 400,000 row
 Sending equal searches to one replica would also work, but every first page would lose the choice of the faster replica. A plan
 that ignores the division into indexes would give up the exact scan of a small one. The rebuild costs nothing under a
 write load, and its delay grows with the rows, so sporadic writes cause few.
+
+## The effort
+
+[Audits](recall-audits.md) made the result depend on the class's effort too, and so on the time. By the [argument for index changes](../bugs/bug-212-pages-repeat-rows.md), no later page suits both the first page of the
+former effort and that of the new one. A first page is an ordinary search. So the pages of unchanged rows are disjoint only if no search of those rows ever changes its effort.
+
+| Option | Result |
+| --- | --- |
+| A fixed effort for a search that states `offset` | Not built. Many clients omit it on the first page, which would then differ from its own repetition on the second. |
+| A class that has been paged keeps its effort | Not built. The first pages alone make a class busy, so the effort falls before any offset arrives. |
+| Send the first page's effort with later ones | No field of the protocol returns to the server. |
+| **An effort falls only together with a write** | Chosen. A write disturbs pages anyway. |
+
+The leader keeps a proof until a log owner reports more unflushed rows of the collection, which it does every 250 ms. A pending proof counts as settled, so its audits take 2%. The return of an idle class to the default
+also awaits a write. A proxy cannot see the writes of others, so one that has lost its leader only raises efforts.
+
+MEASURE_PAGES
+
+**What remains.**
+
+- **A refutation raises the effort without a write.** The first pages must change to reach the promised recall, and by the same argument some series then repeats a row. The two promises exclude each other, and the recall has priority.
+- **The effort falls up to about a second after the write,** so a series that begins in that second can span the change. Closing that needs an effort per log position on the query nodes. The flush and the idle rebuild that follow a write change the hits too.
+- **A stop of the whole cluster** resets the efforts, which are not stored. So does the eviction of an idle class when there are 4,096.
+- A leader of 0.6.0 lowers efforts at any time.

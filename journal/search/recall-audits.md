@@ -168,6 +168,8 @@ the first searches after a start or a shift still depend on the constants.
 
 ## The resulting rules
 
+[The sampling](audit-sampling.md) has since replaced the credit of a class, and [an effort falls only with a write](offset-pages.md#the-effort).
+
 ### An audit
 
 1. A proxy copies one query vector and its filter. The client's search does not wait.
