@@ -23,4 +23,17 @@ A new account has at most about one audit per request until it has measured one.
 
 ## Measurements
 
-MEASURE_SAMPLING
+In the seeded test, batches with 83% of the vectors had one audit in 4,000 before, and are now within 3 points of their share. The tester's case, with a delete in each cycle so that the effort could fall,
+stays at effort 8 with a recall of 0.970, and `status` shows 0.971.
+
+`headline` with 600,000 rows, 400 searches/s and 1,100 written rows/s, before and after this change and those for [groups](grouped-and-hybrid-search.md#the-quota-is-deleted) and [pages](offset-pages.md#the-effort).
+The two builds ran at the same time on a shared 32-core host, at a load average of about 100. No search failed. The cells are CPU µs per search of the query nodes and the proxies.
+
+| Seed | Baseline | Restart | Conversion |
+| --- | --- | --- | --- |
+| 771300, before | 3,359 | 3,723 | 3,289 |
+| 771300, after | 3,234 | 3,641 | 3,326 |
+| 771301, before | 3,196 | 3,884 | 3,183 |
+| 771301, after | 3,215 | 3,812 | 3,187 |
+
+The mean effort fell at most about 2 s later than before. The full size was not run.

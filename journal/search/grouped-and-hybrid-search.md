@@ -110,4 +110,11 @@ The multiple of the improving lists was fitted to SIFT, and had a recall of 0.82
 | Confirm it by a plain round without the selected groups, up to the last distance | Not built. That checks the groups, but neither their nearest rows nor the second read, and a group that it adds needs another confirmation. It also spends part of the gain. |
 | **Plain rounds only** | Chosen. It removes about 250 lines, and the quota's branches from every plain search. |
 
-MEASURE_GROUPS
+On the 200,000 rows of that bug, in single runs of 2,000 queries on a busy host. The times are CPU µs of the query nodes, with audits. A plain search took 130 to 180.
+
+| | `group_size` 1: µs | Recall | `group_size` 3: µs | Recall |
+| --- | --- | --- | --- | --- |
+| With the quota, whose class audits had lowered to effort 5 | 1,670 | 0.788 | 3,305 | 0.811 |
+| Plain rounds, at effort 8 | 2,830 | 0.996 | 4,965 | 0.997 |
+
+Under writes, the grouped class earns effort 5 and keeps a recall of 0.997, while `status` shows 0.996. Small groups rarely reached the quota round.

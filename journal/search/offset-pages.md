@@ -67,7 +67,10 @@ former effort and that of the new one. A first page is an ordinary search. So th
 The leader keeps a proof until a log owner reports more unflushed rows of the collection, which it does every 250 ms. A pending proof counts as settled, so its audits take 2%. The return of an idle class to the default
 also awaits a write. A proxy cannot see the writes of others, so one that has lost its leader only raises efforts.
 
-MEASURE_PAGES
+The searches that repeated a row across a conversion fell from 46 to 0 of 3,000. After a merge and a restart, 0 of 2,400 vary.
+
+**Cost.** A collection that gets no write while it is searched keeps effort 8. For the rows of `headline`, that takes [1.75 times](recall-audits.md) the CPU time of effort 5, and an overloaded cluster no longer escapes by audits.
+That includes the first stage of the scenario `capacity`, which was not measured again. [Under writes](audit-sampling.md#measurements) the cost is unchanged.
 
 **What remains.**
 

@@ -68,10 +68,17 @@ func TestAuditsOfAllProxiesMakeOneCalibrationThatSurvivesRestarts(t *testing.T) 
 
 func TestOnlyAppendedRowsCountAsWrites(t *testing.T) {
 	makeLogs := func(isActive bool, firstKnownSequence, endSequence, rowCount uint64) []*seguepb.LogReport {
-		return []*seguepb.LogReport{{
-			Active: isActive, FirstKnownSequence: firstKnownSequence, EndSequence: endSequence,
-			Shards: []*seguepb.ShardLogState{{CollectionId: 1, UnflushedRows: rowCount}, {CollectionId: 2, UnflushedRows: 9}},
-		}}
+		return []*seguepb.LogReport{
+			{
+				Active:             isActive,
+				FirstKnownSequence: firstKnownSequence,
+				EndSequence:        endSequence,
+				Shards: []*seguepb.ShardLogState{
+					{CollectionId: 1, UnflushedRows: rowCount},
+					{CollectionId: 2, UnflushedRows: 9},
+				},
+			},
+		}
 	}
 	logs := makeLogs(true, 5, 10, 20)
 	require.Equal(t, []uint64{1}, listWrittenCollections(logs, makeLogs(true, 5, 9, 19)))

@@ -125,7 +125,10 @@ func (p *compoundPlan) recordSearchTimes(nodeTime time.Duration) {
 	// A class that is not busy has one audit at a time, which must not always be that of the first sub-search.
 	firstIndex := rand.IntN(len(p.searches))
 	for offset := range p.searches {
-		p.searches[(firstIndex+offset)%len(p.searches)].finishClassifiedSearch(nodeTime/time.Duration(len(p.searches)), false)
+		p.searches[(firstIndex+offset)%len(p.searches)].finishClassifiedSearch(
+			nodeTime/time.Duration(len(p.searches)),
+			false,
+		)
 	}
 }
 
