@@ -8,6 +8,9 @@
 
 **Fix.** A response to Go also lists `$meta`, whose column then has the selected keys.
 
+**Remains.** An independent tester (a model) found that the SDK parses a search by the request's output fields, so no response changes that. A search must also name `$meta`; otherwise reading the column gives an error.
+A refusal would also hit the clients whose cached schema lacks the field, and whose searches work.
+
 **Test.** `TestGoSDKGetsAMaskedKeyInTheDynamicField`.
 
 **Cost.** Such a search does not take the inline path.
