@@ -14,3 +14,5 @@ A refusal would also hit the clients whose cached schema lacks the field, and wh
 **Test.** `TestGoSDKGetsAMaskedKeyInTheDynamicField`.
 
 **Cost.** Such a search does not take the inline path.
+
+**Remains.** An independent tester (a model) of the fixes found that this covers only queries. The SDK parses a search by the output fields of its request, so a search must also name `$meta`.

@@ -14,3 +14,6 @@ Limit: after `helm upgrade` to a template that the StatefulSet had earlier, a ro
 **Test.** `TestKubernetesRollbackNeedsTemplatesThatAreOlderThanThePods`, and `TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill` on a real API server.
 
 **Cost.** The operator needs the permission to list ControllerRevisions.
+
+**Regression.** An independent tester (a model) of the fixes showed the reverse of that limit: a setting returned to an earlier value, the run halted, and the correct rollback was refused. The message then advised a second `helm rollback`, which restores the halted release.
+The message now warns of that, and names `upgrade run`, which applies the rolled-back templates. The wrong refusal remains; Helm's own history could decide it.

@@ -12,3 +12,5 @@ So `status` names the oldest generation that may start, and `upgrade rollback` n
 **Test.** `TestNewerNodesAllowNoRollbackAfterACommitOrDuringADowngrade`, `TestRollbackUnderACommittedGateNeedsATarget`.
 
 **Cost.** A rollback from generation 3 to 2 needs `--to 2`.
+
+**Remains.** An independent tester (a model) of the fixes ran `finalize --to 3` and `upgrade cancel` after the commit of generation 2. The gate is then open at generation 2, so `status` allows a rollback again, although generation 1 cannot start. No fix was tried.

@@ -22,8 +22,8 @@ func (p *KubernetesPlatform) checkTemplatesRolledBack(ctx context.Context) error
 		return err
 	}
 	if problem := p.findRollbackProblem(list.Items); problem != "" {
-		return fmt.Errorf("the rollback is %w: %s. Run `helm rollback %s` first, or `seguectl upgrade run` to apply "+
-			"these templates", admin.ErrRefused, problem, p.config.Release)
+		return fmt.Errorf("the rollback is %w: %s. Run `helm rollback %s` first, unless you just have: a second one "+
+			"restores the halted release. `seguectl upgrade run` applies the current templates", admin.ErrRefused, problem, p.config.Release)
 	}
 	return nil
 }
