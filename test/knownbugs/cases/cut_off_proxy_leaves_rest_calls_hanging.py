@@ -1,4 +1,4 @@
-"""K24. A proxy is cut off from the cluster while REST calls arrive. It closes its gRPC connections after about 5 s, so that clients use another proxy.
+"""A proxy is cut off from the cluster while REST calls arrive. It closes its gRPC connections after about 5 s, so that clients use another proxy.
 With `control`, it is not cut off."""
 
 import concurrent.futures
