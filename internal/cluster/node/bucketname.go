@@ -47,7 +47,7 @@ func (p *process) recordNameAndEndpoint(ctx context.Context, hasVerifyingPeer, e
 		return err
 	}
 	objects = slices.DeleteFunc(objects, func(object objstore.ObjectInfo) bool {
-		return object.Key == catalog.LogOwnersKey || object.Key == catalog.BucketOriginKey
+		return strings.HasPrefix(object.Key, catalog.LogOwnersKey) || object.Key == catalog.BucketOriginKey
 	})
 	if len(objects) == 0 && expectsNames && !hasVerifyingPeer {
 		return newBucketCopyError(fmt.Sprintf("%q is empty", catalog.BucketNamesPrefix), catalog.NamedMarkerKey)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/storage/catalog"
@@ -44,7 +46,11 @@ func (r *LogOwnerRegistry) RecordOwner(
 		return checkOwnership(ctx)
 	})
 	if err == nil {
-		err = r.keeper.Check(ctx)
+		// These run together, because only the bucket renews the lease until both have ended.
+		var group errgroup.Group
+		group.Go(func() error { return r.catalog.CreateLogOwnersMarker(ctx) })
+		group.Go(func() error { return r.keeper.Check(ctx) })
+		err = group.Wait()
 	}
 	if err != nil {
 		return nil, err

@@ -199,7 +199,8 @@ func DescribeKey(ctx context.Context, codecs codec.Set, store objstore.Store, ke
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(key, catalog.MarkersPrefix) || key == catalog.BucketOriginKey {
+	if strings.HasPrefix(key, catalog.MarkersPrefix) || key == catalog.BucketOriginKey ||
+		key == catalog.LogOwnersMarkerKey {
 		description := newDescription(data)
 		description.Kind, description.Content = "marker", string(data)
 		return description, nil
