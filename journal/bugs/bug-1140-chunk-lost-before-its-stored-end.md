@@ -47,3 +47,16 @@ One pymilvus client inserted 750 KiB at a time, at the emulator's S3 latency. It
 That cost could be avoided if a successor also changed the ETags of both end counters: the owner would then read the claim only after a conflict. It was not built.
 
 **Remains.** A takeover by or from a release before 0.6.0. A replica can also keep the rows of a lost chunk that was never acknowledged, until the next flush.
+
+## Third fix: nodes that read no copies
+
+**Symptom.** A node before 0.5.0 missed the loss of a crashed owner's last 2 s, which only copies covered.
+
+**Fix.** An owner acknowledges by a copy only while its directive states that every node reads copies. It still writes them, so a current successor restores the chunk. The model already has this execution, as a copy that is overdue.
+An earlier leader states nothing, and may itself be such a node. A listing of etcd by each owner would avoid the cost under 0.5.0 and 0.6.0; it was rejected by reasoning, since it grows with the product of owners and nodes.
+
+**Tests.** `TestStoredEndPrecedesEachAcknowledgementBesideANodeWithoutCopies` and `TestLogNodesLearnWhetherEveryNodeReadsChunkCopies`.
+
+**Cost.** Each write takes two PUTs in sequence under a leader before 0.7.0, or beside such a node. Not measured again; the [entry on copies](../log/chunk-copies.md) has the figures of that design.
+
+**Remains.** The 2 s before the directive arrives, and the takeover above (`TestKnownBugFenceOfAnEarlierReleaseHidesALostChunk`).

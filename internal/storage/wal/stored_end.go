@@ -34,6 +34,10 @@ type unacknowledgedChunk struct {
 	copied    *chunkCopy
 }
 
+// SetRequiresStoredEnd selects whether each acknowledgement waits for the stored end, also if its chunk has a copy.
+// A node of a release without copies would not notice the loss of a chunk above the stored end.
+func (s *Server) SetRequiresStoredEnd(isRequired bool) { s.requiresStoredEnd.Store(isRequired) }
+
 // storeEnds keeps the stored end close to the term's end. It returns after the term has ended.
 func (t *term) storeEnds(writer *catalog.LogEndWriter) {
 	var loading sync.WaitGroup
@@ -104,7 +108,7 @@ func (t *term) planStoredEnd() (end uint64, delay time.Duration) {
 func (t *term) acknowledgeChunksLocked() {
 	count := 0
 	for _, written := range t.unacknowledged {
-		isCopied := written.copied.isStored && !t.isOverdue(written) &&
+		isCopied := written.copied.isStored && !t.isOverdue(written) && !t.server.requiresStoredEnd.Load() &&
 			t.storedEnd != 0 && written.sequence < t.storedEnd+maxCopiedChunkCount
 		if written.sequence >= t.storedEnd && !isCopied {
 			break
