@@ -80,6 +80,11 @@ func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Rec
 			"version instead, stop the coordinators, copy it to its shadow, and start them"
 		r.LosesData = true
 	}
+	if damage.HasOutdatedCopy {
+		r.Remedy = "continue from the stored version; loses the later changes of names and settings. To keep them, " +
+			"restore the record's last version instead"
+		r.LosesData = true
+	}
 	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
 	return r
 }

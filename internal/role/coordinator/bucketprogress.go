@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"time"
 
@@ -13,6 +15,32 @@ import (
 
 const bucketProgressInterval = 250 * time.Millisecond
 
+// readBucketProgress returns what earlier leaders have stored in etcd, with the revision of the directory at key 0
+// of CollectionRevisions. It ignores a value that it cannot decode, which the term then replaces.
+func (c *coordinator) readBucketProgress(ctx context.Context) (*seguepb.BucketProgress, error) {
+	progress := &seguepb.BucketProgress{CollectionRevisions: map[uint64]uint64{}}
+	for _, name := range []string{node.BucketProgressValue, node.CollectionProgressValue} {
+		data, err := c.registry.GetValue(ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("read the etcd value %q: %w", name, err)
+		}
+		if part := new(seguepb.BucketProgress); proto.Unmarshal(data, part) == nil {
+			proto.Merge(progress, part)
+		}
+	}
+	progress.CollectionRevisions[0] = progress.GetDirectoryRevision()
+	return progress, nil
+}
+
+// restoreReportedEnds takes the ends that the logs' owners have reported to earlier leaders.
+func (s *scheduler) restoreReportedEnds(endSequences []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for log := range min(len(s.logs), len(endSequences)) {
+		s.logs[log].reportedEnd = endSequences[log]
+	}
+}
+
 // recordBucketProgress keeps node.BucketProgressValue current until the term ends.
 func (t *term) recordBucketProgress() {
 	for syncutil.Sleep(t.ctx, bucketProgressInterval) {
@@ -22,7 +50,7 @@ func (t *term) recordBucketProgress() {
 	}
 }
 
-// storeBucketProgress also replaces higher values, because a repair can lower them.
+// storeBucketProgress also replaces higher revisions, because a repair can lower them.
 func (t *term) storeBucketProgress() error {
 	stored := &seguepb.BucketProgress{}
 	data, err := t.registry.GetValue(t.ctx, node.BucketProgressValue)
@@ -41,7 +69,7 @@ func (t *term) storeBucketProgress() error {
 	}
 	progress := t.scheduler.getBucketProgress()
 	progress.ClusterRevision = t.keeper.GetCluster().GetHeader().GetRevision()
-	progress.DirectoryRevision = t.mirror.GetDirectory().GetHeader().GetRevision()
+	progress.DirectoryRevision = t.mirror.GetMinRevision(0)
 	if proto.Equal(progress, stored) {
 		return nil
 	}
@@ -55,8 +83,8 @@ func (t *term) storeBucketProgress() error {
 func (t *term) storeCollectionRevisions() error {
 	revisions := map[uint64]uint64{}
 	for _, collectionID := range t.mirror.GetDirectory().GetCollections() {
-		if record := t.mirror.GetCollection(collectionID); record != nil {
-			revisions[collectionID] = record.GetHeader().GetRevision()
+		if revision := t.mirror.GetMinRevision(collectionID); revision != 0 {
+			revisions[collectionID] = revision
 		}
 	}
 	if t.storedCollectionRevisions != nil && maps.Equal(revisions, t.storedCollectionRevisions) {

@@ -14,7 +14,7 @@ import (
 func TestLeaderStoresTheBucketProgressInEtcd(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		data, err := proto.Marshal(&seguepb.BucketProgress{
-			EndpointHashes: []uint64{5}, ClusterRevision: 99, DirectoryRevision: 99, LogEndSequences: []uint64{99},
+			EndpointHashes: []uint64{5}, ClusterRevision: 99, DirectoryRevision: 99, LogEndSequences: []uint64{5},
 		})
 		require.NoError(c, err)
 		require.NoError(c, c.PutValue(c.ctx, node.BucketProgressValue, data))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -43,6 +44,8 @@ func TestServedCollectionOfAFailedCreationIsNotPurgedAfterTheLossOfItsName(t *te
 				require.NoError(c, c.store.Delete(c.ctx, catalog.DirectoryKey))
 				require.NoError(c, c.store.Delete(c.ctx, catalog.ShadowsPrefix+catalog.DirectoryKey))
 				require.NoError(c, objstore.Create(c.ctx, c.store, catalog.DirectoryKey, oldDirectory, nil))
+				// The directory's revision in etcd would reveal the rollback.
+				c.runLocked(func() { delete(c.values, node.BucketProgressValue) })
 				time.Sleep(time.Minute)
 				mirror := c.getTerm().mirror
 				require.NoError(c, mirror.ReconcileDirectory(c.ctx))

@@ -63,6 +63,11 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
+	// This precedes the load of the catalog, so the bucket has had each of these revisions.
+	progress, err := c.readBucketProgress(epochContext)
+	if err != nil {
+		return nil, err
+	}
 	// A writer may have committed an armed gate after the shadow was stored.
 	wasRolledBack, err := c.catalog.UndoClusterRollback(epochContext, func(cluster *seguepb.ClusterRecord) {
 		gate.Commit(cluster.GetGate())
@@ -84,7 +89,8 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	c.keeper.Observe(cluster)
 	loadContext, cancelLoad := context.WithTimeout(ctx, mirrorLoadTimeout)
 	defer cancelLoad()
-	mirror, err := catalog.LoadMirror(loadContext, c.catalog, cluster.GetHeader().GetEpoch())
+	mirror, err := catalog.LoadMirrorWithMinRevisions(
+		loadContext, c.catalog, cluster.GetHeader().GetEpoch(), progress.GetCollectionRevisions())
 	if err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
@@ -95,6 +101,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 		gateHints:   make(chan struct{}, 1),
 	}
 	t.scheduler.readManifest = func(key placement.ShardKey) *seguepb.Manifest { return c.readParentManifest(ctx, key) }
+	t.scheduler.restoreReportedEnds(progress.GetLogEndSequences())
 	t.restoreState(loadContext)
 	t.startClock(loadContext)
 	t.scheduler.expectCoordinators(electionRegistrations)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,16 @@ import (
 // LoadMirror claims the directory, and the record and listed manifests of each collection, dropped ones included.
 // A damaged record does not make it fail.
 func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, error) {
+	return LoadMirrorWithMinRevisions(ctx, catalog, epoch, nil)
+}
+
+// LoadMirrorWithMinRevisions is LoadMirror that reports a record below its entry in minRevisions as damaged. The key
+// is a collection's ID, or 0 for the directory.
+func LoadMirrorWithMinRevisions(
+	ctx context.Context, catalog *Catalog, epoch uint64, minRevisions map[uint64]uint64,
+) (*Mirror, error) {
 	m := newEmptyMirror(catalog, epoch)
+	m.minRevisions = maps.Clone(minRevisions)
 	err := m.claim(ctx, directoryLocation, true, func(directory Record) error {
 		// A rollback of the cluster record can give two coordinators the same epoch.
 		if directory.GetHeader().GetEpoch() == epoch {
@@ -41,6 +51,7 @@ func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, e
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	m.pruneMinRevisions()
 	return m, nil
 }
 
@@ -141,6 +152,9 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 	if damage != nil && stored.record.GetHeader() != nil &&
 		(at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
 		damage = m.checkEarlierEpoch(entry, stored.record, damage)
+	}
+	if damage == nil {
+		damage = m.checkMinRevision(at, stored.record)
 	}
 	if damage != nil {
 		return m.reportRecordDamage(ctx, entry, stored.etag, damage)

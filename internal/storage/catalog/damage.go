@@ -50,6 +50,8 @@ type Damage struct {
 	Copy Record
 	// HasDiverged is set if the stored record is intact and has changes that Copy lacks.
 	HasDiverged bool
+	// HasOutdatedCopy is set if Copy is the stored record, and no object has its later version.
+	HasOutdatedCopy bool
 	// ShardID is set for a manifest, and the next two fields for a snapshot, as far as they are known.
 	ShardID                  uint32
 	SnapshotID, SnapshotName string
@@ -211,7 +213,14 @@ func (m *Mirror) RestoreRecord(ctx context.Context, damage Damage, replacement R
 	if etag != entry.stored.Load().etag {
 		return fmt.Errorf("%s has changed since the audit", damage.Key)
 	}
-	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), replaceContent(replacement))
+	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), func(record Record) error {
+		err := replaceContent(replacement)(record)
+		if header := record.GetHeader(); damage.HasOutdatedCopy {
+			// An earlier repair can have taken the minimum revision from a clock that was ahead.
+			header.Revision = max(header.Revision, m.minRevisions[damage.at.collectionID])
+		}
+		return err
+	})
 	if err == nil {
 		m.setRecordDamage(damage.at, nil)
 		m.requestShadowWrite(damage.at)
