@@ -100,6 +100,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	m.runner.StartLoop(m.runTrimmer)
 	m.runner.StartLoop(func() { m.auditor.RunSweeps(m.DropIncompleteSnapshots) })
 	m.runner.StartLoop(func() { m.cluster.Mirror.RunShadowWriter(m.cluster.Context, m.cluster.Logger) })
+	m.runner.StartLoop(m.auditor.RunScrubs)
 	m.runner.StartLoop(m.garbage.PersistGraceTimes)
 	for {
 		m.cluster.RunStep(m.scheduleLocked)

@@ -64,7 +64,11 @@ type soakCluster struct {
 // modelledFileStore lets the audit find the files of the model, which have a size and no bytes.
 type modelledFileStore struct{ objstore.Store }
 
-func (modelledFileStore) GetRange(_ context.Context, _ string, _ int64, buffer []byte) (int, error) {
+func (modelledFileStore) GetRange(_ context.Context, key string, _ int64, buffer []byte) (int, error) {
+	if len(buffer) > 1 && catalog.ParseCollectionID(key) != 0 {
+		// A scrub has taken its budget by now, and would find these bytes corrupt.
+		return 0, objstore.ErrRejected
+	}
 	return len(buffer), nil
 }
 

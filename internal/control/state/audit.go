@@ -44,12 +44,12 @@ func (c *Collection) TakeAuditRequestLocked() (reportedErrors []string) {
 	return reportedErrors
 }
 
-// RequestAudit requests an audit of a collection, if that exists.
-func (c *Cluster) RequestAudit(collectionID uint64) {
+// RequestAudit is RequestAuditLocked for a collection, if that exists.
+func (c *Cluster) RequestAudit(collectionID uint64, reportedErrors ...string) {
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()
 	if collection := c.Collections[collectionID]; collection != nil {
-		collection.RequestAuditLocked()
+		collection.RequestAuditLocked(reportedErrors...)
 	}
 }
 
