@@ -115,6 +115,7 @@ func (c *component) Run(ctx context.Context) error {
 	defer background.Wait()
 	background.Go(func() { c.env.Cache.GetResidency().Run(c.scheduler.NewBackground().WrapContext(ctx)) })
 	background.Go(func() { paging.MaintainHugeHeap(c.scheduler.NewBackground().WrapContext(ctx)) })
+	background.Go(func() { c.pollRepairMarks(ctx) })
 	c.unflushed.run(ctx)
 	c.cancel()
 	return nil
