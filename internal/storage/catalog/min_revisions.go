@@ -20,9 +20,17 @@ func (m *Mirror) checkMinRevision(at location, stored Record) *Damage {
 		return nil
 	}
 	return &Damage{
-		Kind: DamageRecord, Key: at.key, Copy: stored, HasOutdatedCopy: true, at: at,
-		Problem: fmt.Sprintf("the %s record was rolled back from revision %d to revision %d, and its shadow is no later",
-			at.kind, minRevision, revision),
+		Kind:            DamageRecord,
+		Key:             at.key,
+		Copy:            stored,
+		HasOutdatedCopy: true,
+		at:              at,
+		Problem: fmt.Sprintf(
+			"the %s record was rolled back from revision %d to revision %d, and its shadow is no later",
+			at.kind,
+			minRevision,
+			revision,
+		),
 	}
 }
 
