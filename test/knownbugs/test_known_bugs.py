@@ -63,6 +63,7 @@ INTERMITTENT_CASES = [
     ("BUG-2323", "unserved_shard_multiplies_calls"),
     ("BUG-2331", "slow_leader_host_ejects_healthy_nodes"),
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
+    ("BUG-3023", "repaired_record_reuses_field_and_partition_ids"),
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
     ("BUG-2606", "many_shards_repeat_searches"),
 ]
