@@ -1265,10 +1265,10 @@ type NodeDirective struct {
 	EffortCalibration *EffortCalibration `protobuf:"bytes,60,opt,name=effort_calibration,json=effortCalibration,proto3" json:"effort_calibration,omitempty"`
 	// Proxies: this one is much slower than its peers, so it fails /readyz and asks its clients to reconnect.
 	IsEjected bool `protobuf:"varint,53,opt,name=is_ejected,json=isEjected,proto3" json:"is_ejected,omitempty"`
-	// Log nodes: every node restores a lost chunk from its copy. A leader before 0.7.0 does not state it.
-	AllNodesReadChunkCopies bool `protobuf:"varint,54,opt,name=all_nodes_read_chunk_copies,json=allNodesReadChunkCopies,proto3" json:"all_nodes_read_chunk_copies,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Log nodes: some node does not restore a lost chunk from its copy. A leader before 0.7.0 does not state it.
+	HasNodeWithoutChunkCopies bool `protobuf:"varint,54,opt,name=has_node_without_chunk_copies,json=hasNodeWithoutChunkCopies,proto3" json:"has_node_without_chunk_copies,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
@@ -1420,9 +1420,9 @@ func (x *NodeDirective) GetIsEjected() bool {
 	return false
 }
 
-func (x *NodeDirective) GetAllNodesReadChunkCopies() bool {
+func (x *NodeDirective) GetHasNodeWithoutChunkCopies() bool {
 	if x != nil {
-		return x.AllNodesReadChunkCopies
+		return x.HasNodeWithoutChunkCopies
 	}
 	return false
 }
@@ -3154,7 +3154,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"5\n" +
 	"\fRetainedView\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xb7\x06\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xbb\x06\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -3173,8 +3173,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x15coordinator_addresses\x184 \x03(\tR\x14coordinatorAddresses\x12G\n" +
 	"\x12effort_calibration\x18< \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12\x1d\n" +
 	"\n" +
-	"is_ejected\x185 \x01(\bR\tisEjected\x12<\n" +
-	"\x1ball_nodes_read_chunk_copies\x186 \x01(\bR\x17allNodesReadChunkCopies\"\x8b\x03\n" +
+	"is_ejected\x185 \x01(\bR\tisEjected\x12@\n" +
+	"\x1dhas_node_without_chunk_copies\x186 \x01(\bR\x19hasNodeWithoutChunkCopies\"\x8b\x03\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +

@@ -59,4 +59,7 @@ An earlier leader states nothing, and may itself be such a node. A listing of et
 
 **Cost.** Each write takes two PUTs in sequence under a leader before 0.7.0, or beside such a node. Not measured again; the [entry on copies](../log/chunk-copies.md) has the figures of that design.
 
-**Remains.** The 2 s before the directive arrives, and the takeover above (`TestKnownBugFenceOfAnEarlierReleaseHidesALostChunk`).
+**Regression, and its fix.** An independent tester (a model) of the fixes measured that cost in a plain restart from 0.6.0, on a store that takes one PUT per key and second: the median write rose from 25 ms to over 1 s.
+The directive now states the opposite, that such a node exists. An earlier leader states nothing, so its owners acknowledge as 0.6.0 does. Only the tester's script shows this regression.
+
+**Remains.** The time under an earlier leader, the 2 s before the directive arrives, and the takeover above (`TestKnownBugFenceOfAnEarlierReleaseHidesALostChunk`).

@@ -49,7 +49,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		ReplicaOrdinals: next.GetReplicaOrdinals(), MayBeSuperseded: next.GetMayBeSuperseded(),
 		RequestsUploadProbe: next.GetRequestsUploadProbe(), LogNodeAddresses: next.GetLogNodeAddresses(),
 		DeclinesElection: next.GetDeclinesElection(), CoordinatorAddresses: next.GetCoordinatorAddresses(),
-		IsEjected: next.GetIsEjected(), AllNodesReadChunkCopies: next.GetAllNodesReadChunkCopies(),
+		IsEjected: next.GetIsEjected(), HasNodeWithoutChunkCopies: next.GetHasNodeWithoutChunkCopies(),
 	}
 	if next.GetEffortCalibration() != previous.GetEffortCalibration() {
 		delta.EffortCalibration = next.GetEffortCalibration()

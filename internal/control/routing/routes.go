@@ -66,7 +66,7 @@ func HasSameContent(next, last *seguepb.NodeDirective) bool {
 		next.GetEffortCalibration() == last.GetEffortCalibration() &&
 		next.GetMayBeSuperseded() == last.GetMayBeSuperseded() &&
 		next.GetIsEjected() == last.GetIsEjected() &&
-		next.GetAllNodesReadChunkCopies() == last.GetAllNodesReadChunkCopies() &&
+		next.GetHasNodeWithoutChunkCopies() == last.GetHasNodeWithoutChunkCopies() &&
 		next.GetDeclinesElection() == last.GetDeclinesElection() &&
 		slices.Equal(next.GetLogNodeAddresses(), last.GetLogNodeAddresses()) &&
 		slices.Equal(next.GetCoordinatorAddresses(), last.GetCoordinatorAddresses()) &&

@@ -100,7 +100,7 @@ func TestLogNodesLearnWhetherEveryNodeReadsChunkCopies(t *testing.T) {
 	runSimulation(t, Config{}, func(c *testCluster) {
 		requireDirective := func(expected bool) {
 			time.Sleep(time.Second)
-			require.Equal(c, expected, c.getDirective("log-0").GetAllNodesReadChunkCopies())
+			require.Equal(c, expected, !c.getDirective("log-0").GetHasNodeWithoutChunkCopies())
 		}
 		c.addedFeatures = feature.GetSupported()
 		c.startNodes(1, 2)
