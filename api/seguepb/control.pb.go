@@ -994,6 +994,8 @@ type ReplicaReport struct {
 	DeadRowCountsOmitted bool `protobuf:"varint,9,opt,name=dead_row_counts_omitted,json=deadRowCountsOmitted,proto3" json:"dead_row_counts_omitted,omitempty"`
 	// The replica had caught up with the log, and now applies records more slowly than they are written.
 	Lagging bool `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The replica serves, and still builds structures without which its reads cost more.
+	IsIncomplete bool `protobuf:"varint,11,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// Moving averages of the small reads per second, and of their execution time per second by the wall clock.
 	ReadRate          float32            `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
 	ReadCores         float32            `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
@@ -1098,6 +1100,13 @@ func (x *ReplicaReport) GetDeadRowCountsOmitted() bool {
 func (x *ReplicaReport) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -1442,7 +1451,9 @@ type ReplicaAssignment struct {
 	// If set, collection is that of the earlier element of NodeDirective.replicas at this index.
 	CollectionSourceIndex *uint32 `protobuf:"varint,7,opt,name=collection_source_index,json=collectionSourceIndex,proto3,oneof" json:"collection_source_index,omitempty"`
 	// No replica serves the shard, so its reads wait for this one's load.
-	IsUnserved    bool `protobuf:"varint,20,opt,name=is_unserved,json=isUnserved,proto3" json:"is_unserved,omitempty"`
+	IsUnserved bool `protobuf:"varint,20,opt,name=is_unserved,json=isUnserved,proto3" json:"is_unserved,omitempty"`
+	// The serving replicas of the shard are saturated, so a loading one serves before it is complete.
+	IsOverloaded  bool `protobuf:"varint,21,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1540,13 @@ func (x *ReplicaAssignment) GetCollectionSourceIndex() uint32 {
 func (x *ReplicaAssignment) GetIsUnserved() bool {
 	if x != nil {
 		return x.IsUnserved
+	}
+	return false
+}
+
+func (x *ReplicaAssignment) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
 	}
 	return false
 }
@@ -3129,7 +3147,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"callCounts\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xe2\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\x87\x05\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -3141,7 +3159,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05error\x18\b \x01(\tR\x05error\x125\n" +
 	"\x17dead_row_counts_omitted\x18\t \x01(\bR\x14deadRowCountsOmitted\x12\x18\n" +
 	"\alagging\x18\n" +
-	" \x01(\bR\alagging\x12\x1b\n" +
+	" \x01(\bR\alagging\x12#\n" +
+	"\ris_incomplete\x18\v \x01(\bR\fisIncomplete\x12\x1b\n" +
 	"\tread_rate\x18\x14 \x01(\x02R\breadRate\x12\x1d\n" +
 	"\n" +
 	"read_cores\x18\x15 \x01(\x02R\treadCores\x12G\n" +
@@ -3174,7 +3193,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x12effort_calibration\x18< \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12\x1d\n" +
 	"\n" +
 	"is_ejected\x185 \x01(\bR\tisEjected\x12@\n" +
-	"\x1dhas_node_without_chunk_copies\x186 \x01(\bR\x19hasNodeWithoutChunkCopies\"\x8b\x03\n" +
+	"\x1dhas_node_without_chunk_copies\x186 \x01(\bR\x19hasNodeWithoutChunkCopies\"\xb0\x03\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -3187,7 +3206,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\bgroup_id\x18\x06 \x01(\x06R\agroupId\x12;\n" +
 	"\x17collection_source_index\x18\a \x01(\rH\x00R\x15collectionSourceIndex\x88\x01\x01\x12\x1f\n" +
 	"\vis_unserved\x18\x14 \x01(\bR\n" +
-	"isUnservedB\x1a\n" +
+	"isUnserved\x12#\n" +
+	"\ris_overloaded\x18\x15 \x01(\bR\fisOverloadedB\x1a\n" +
 	"\x18_collection_source_index\"2\n" +
 	"\n" +
 	"FilterUses\x12$\n" +

@@ -60,7 +60,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		if sent := assignments[key]; sent != nil {
 			encoded := &seguepb.ReplicaAssignment{
 				BaseCollectionId: key.collectionID, ShardId: key.shardID, GroupId: assignment.GetGroupId(),
-				IsUnserved: assignment.GetIsUnserved(),
+				IsUnserved: assignment.GetIsUnserved(), IsOverloaded: assignment.GetIsOverloaded(),
 			}
 			if assignment.GetFilterUses() != sent.GetFilterUses() {
 				encoded.FilterUses = assignment.GetFilterUses()

@@ -22,6 +22,7 @@ func ShareCollectionRecords(encoded *seguepb.NodeDirective) {
 				FilterUses:            assignment.GetFilterUses(),
 				GroupId:               assignment.GetGroupId(),
 				IsUnserved:            assignment.GetIsUnserved(),
+				IsOverloaded:          assignment.GetIsOverloaded(),
 			}
 		} else if record != nil {
 			sourceIndexes[record] = uint32(index)
