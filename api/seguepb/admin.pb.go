@@ -528,7 +528,9 @@ type DrainNodesRequest struct {
 	// Withdraws the requests and their permits.
 	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Moves the replicas to other nodes for good before the permits are granted.
-	Decommission  bool `protobuf:"varint,25,opt,name=decommission,proto3" json:"decommission,omitempty"`
+	Decommission bool `protobuf:"varint,25,opt,name=decommission,proto3" json:"decommission,omitempty"`
+	// The restarts undo an upgrade, so they do not wait for an overload that no other replica can end.
+	IsRollback    bool `protobuf:"varint,26,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *DrainNodesRequest) GetCancel() bool {
 func (x *DrainNodesRequest) GetDecommission() bool {
 	if x != nil {
 		return x.Decommission
+	}
+	return false
+}
+
+func (x *DrainNodesRequest) GetIsRollback() bool {
+	if x != nil {
+		return x.IsRollback
 	}
 	return false
 }
@@ -1871,11 +1880,13 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x10DowngradeRequest\x12+\n" +
 	"\x11target_generation\x18\x01 \x01(\rR\x10targetGeneration\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"j\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\x8b\x01\n" +
 	"\x11DrainNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\"\n" +
-	"\fdecommission\x18\x19 \x01(\bR\fdecommission\"\x93\x01\n" +
+	"\fdecommission\x18\x19 \x01(\bR\fdecommission\x12\x1f\n" +
+	"\vis_rollback\x18\x1a \x01(\bR\n" +
+	"isRollback\"\x93\x01\n" +
 	"\x14SetConversionRequest\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x128\n" +
 	"\x16limit_bytes_per_second\x18\x02 \x01(\x04H\x01R\x13limitBytesPerSecond\x88\x01\x01B\t\n" +

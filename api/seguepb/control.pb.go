@@ -648,6 +648,10 @@ type NodeReport struct {
 	FilterUses map[uint64]*FilterUses `protobuf:"bytes,40,rep,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The CPU time of the process per second, as a moving average.
 	UsedCores float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
+	// Query nodes: used_cores without the periods in which a replica loaded.
+	ServingCores *float32 `protobuf:"fixed32,70,opt,name=serving_cores,json=servingCores,proto3,oneof" json:"serving_cores,omitempty"`
+	// Query nodes: the cores that the process can get, after stolen time, run-queue waits and its cgroup's quota.
+	AvailableCores float32 `protobuf:"fixed32,71,opt,name=available_cores,json=availableCores,proto3" json:"available_cores,omitempty"`
 	// Nodes that query or compact: the lowest memory limit of the process, what it can still allocate, and the
 	// free space of its cache's file system.
 	MemoryLimitBytes     uint64  `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
@@ -810,6 +814,20 @@ func (x *NodeReport) GetFilterUses() map[uint64]*FilterUses {
 func (x *NodeReport) GetUsedCores() float32 {
 	if x != nil {
 		return x.UsedCores
+	}
+	return 0
+}
+
+func (x *NodeReport) GetServingCores() float32 {
+	if x != nil && x.ServingCores != nil {
+		return *x.ServingCores
+	}
+	return 0
+}
+
+func (x *NodeReport) GetAvailableCores() float32 {
+	if x != nil {
+		return x.AvailableCores
 	}
 	return 0
 }
@@ -997,8 +1015,16 @@ type ReplicaReport struct {
 	// The replica serves, and still builds structures without which its reads cost more.
 	IsIncomplete bool `protobuf:"varint,11,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// Moving averages of the small reads per second, and of their execution time per second by the wall clock.
-	ReadRate          float32            `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
-	ReadCores         float32            `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
+	ReadRate  float32 `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	ReadCores float32 `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
+	// The same for the scans.
+	ScanRate  float32 `protobuf:"fixed32,22,opt,name=scan_rate,json=scanRate,proto3" json:"scan_rate,omitempty"`
+	ScanCores float32 `protobuf:"fixed32,23,opt,name=scan_cores,json=scanCores,proto3" json:"scan_cores,omitempty"`
+	// The mean execution times of about the last 30 s, or 0 after too few reads.
+	MeanReadSeconds float32 `protobuf:"fixed32,24,opt,name=mean_read_seconds,json=meanReadSeconds,proto3" json:"mean_read_seconds,omitempty"`
+	MeanScanSeconds float32 `protobuf:"fixed32,25,opt,name=mean_scan_seconds,json=meanScanSeconds,proto3" json:"mean_scan_seconds,omitempty"`
+	// The replica has been complete for less than the time constant of the moving averages.
+	IsCostProvisional bool               `protobuf:"varint,26,opt,name=is_cost_provisional,json=isCostProvisional,proto3" json:"is_cost_provisional,omitempty"`
 	RunningIterations *RunningIterations `protobuf:"bytes,30,opt,name=running_iterations,json=runningIterations,proto3" json:"running_iterations,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1123,6 +1149,41 @@ func (x *ReplicaReport) GetReadCores() float32 {
 		return x.ReadCores
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetScanRate() float32 {
+	if x != nil {
+		return x.ScanRate
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetScanCores() float32 {
+	if x != nil {
+		return x.ScanCores
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMeanReadSeconds() float32 {
+	if x != nil {
+		return x.MeanReadSeconds
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMeanScanSeconds() float32 {
+	if x != nil {
+		return x.MeanScanSeconds
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsCostProvisional() bool {
+	if x != nil {
+		return x.IsCostProvisional
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetRunningIterations() *RunningIterations {
@@ -3099,7 +3160,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\x93\f\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xf8\f\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -3119,11 +3180,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vfilter_uses\x18( \x03(\v2!.segue.NodeReport.FilterUsesEntryR\n" +
 	"filterUses\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12,\n" +
+	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12(\n" +
+	"\rserving_cores\x18F \x01(\x02H\x00R\fservingCores\x88\x01\x01\x12'\n" +
+	"\x0favailable_cores\x18G \x01(\x02R\x0eavailableCores\x12,\n" +
 	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
-	"\x10cache_free_bytes\x18! \x01(\x04H\x00R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +
-	"\fbucket_error\x18\" \x01(\tH\x01R\vbucketError\x88\x01\x01\x12?\n" +
+	"\x10cache_free_bytes\x18! \x01(\x04H\x01R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +
+	"\fbucket_error\x18\" \x01(\tH\x02R\vbucketError\x88\x01\x01\x12?\n" +
 	"\x0fassigned_shards\x18# \x03(\v2\x16.segue.ShardAssignmentR\x0eassignedShards\x12.\n" +
 	"\x13is_etcd_unreachable\x182 \x01(\bR\x11isEtcdUnreachable\x123\n" +
 	"\x15unreachable_addresses\x183 \x03(\tR\x14unreachableAddresses\x124\n" +
@@ -3136,7 +3199,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x11memory_used_bytes\x18Q \x01(\x04R\x0fmemoryUsedBytes\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x13\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x10\n" +
+	"\x0e_serving_coresB\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
 	"\r_bucket_errorJ\x04\b\f\x10\r\"\xf1\x01\n" +
 	"\rRequestCounts\x12\x1f\n" +
@@ -3147,7 +3211,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"callCounts\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\x87\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xcb\x06\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -3163,7 +3227,13 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\ris_incomplete\x18\v \x01(\bR\fisIncomplete\x12\x1b\n" +
 	"\tread_rate\x18\x14 \x01(\x02R\breadRate\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x15 \x01(\x02R\treadCores\x12G\n" +
+	"read_cores\x18\x15 \x01(\x02R\treadCores\x12\x1b\n" +
+	"\tscan_rate\x18\x16 \x01(\x02R\bscanRate\x12\x1d\n" +
+	"\n" +
+	"scan_cores\x18\x17 \x01(\x02R\tscanCores\x12*\n" +
+	"\x11mean_read_seconds\x18\x18 \x01(\x02R\x0fmeanReadSeconds\x12*\n" +
+	"\x11mean_scan_seconds\x18\x19 \x01(\x02R\x0fmeanScanSeconds\x12.\n" +
+	"\x13is_cost_provisional\x18\x1a \x01(\bR\x11isCostProvisional\x12G\n" +
 	"\x12running_iterations\x18\x1e \x01(\v2\x18.segue.RunningIterationsR\x11runningIterations\x1a@\n" +
 	"\x12DeadRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
