@@ -147,6 +147,9 @@ func (p *capacityPlanner) stopNode(node *Node) {
 
 // findBlocker returns the overload that node must wait for, or "". It adds the copies that end it.
 func (p *capacityPlanner) findBlocker(node *Node) string {
+	if blocker := p.findMeasuredOverload(node); blocker != "" {
+		return blocker
+	}
 	current := p.current.predictUtilizations(node)
 	if len(current) == 0 {
 		return ""
@@ -165,6 +168,22 @@ func (p *capacityPlanner) findBlocker(node *Node) string {
 		}
 	}
 	return ""
+}
+
+// findMeasuredOverload names one of node.OverloadedShards, or returns "". It adds a copy of each.
+func (p *capacityPlanner) findMeasuredOverload(node *Node) (blocker string) {
+	for _, shard := range p.settled.shards[node] {
+		if !node.OverloadedShards[shard.Key] {
+			continue
+		}
+		blocker = fmt.Sprintf("the other replicas of %s were overloaded by its searches", shard.Key)
+		if target := p.findCopyTarget(shard, node); target != nil {
+			p.settled.addReplica(shard, target)
+			p.copyCounts[target]++
+			p.copies[shard.Key], p.hasCopies, p.isSettling = target.ID, true, true
+		}
+	}
+	return blocker
 }
 
 // findSaturatedNode returns a node that would need more than its cores for the searches of stopped, or nil.

@@ -67,6 +67,9 @@ type Node struct {
 	Serving, Failed map[ShardKey]bool
 	// Stale holds the loaded replicas that serve again as soon as they have caught up with the log.
 	Stale map[ShardKey]bool
+	// OverloadedShards holds the shards whose other replicas were overloaded when they got the node's reads. The node
+	// gets no permit while there is one, and each of them gets a temporary replica if a node can take it.
+	OverloadedShards map[ShardKey]bool
 	// Views has the replicas with running search iterators.
 	Views map[ShardKey]ViewSet
 	// DisconnectedProxyIDs are the proxies that have no connection to the node's replicas.
