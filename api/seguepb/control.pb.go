@@ -2793,8 +2793,10 @@ type BucketProgress struct {
 	LogEndSequences []uint64 `protobuf:"varint,4,rep,packed,name=log_end_sequences,json=logEndSequences,proto3" json:"log_end_sequences,omitempty"`
 	// By collection ID. It changes rarely and can be large, so it is stored in an etcd value of its own.
 	CollectionRevisions map[uint64]uint64 `protobuf:"bytes,5,rep,name=collection_revisions,json=collectionRevisions,proto3" json:"collection_revisions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Beside collection_revisions: the result of schema.CountChanges at that revision. Releases up to 0.7.0 store none.
+	SchemaChangeCounts map[uint64]uint64 `protobuf:"bytes,6,rep,name=schema_change_counts,json=schemaChangeCounts,proto3" json:"schema_change_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BucketProgress) Reset() {
@@ -2858,6 +2860,13 @@ func (x *BucketProgress) GetLogEndSequences() []uint64 {
 func (x *BucketProgress) GetCollectionRevisions() map[uint64]uint64 {
 	if x != nil {
 		return x.CollectionRevisions
+	}
+	return nil
+}
+
+func (x *BucketProgress) GetSchemaChangeCounts() map[uint64]uint64 {
+	if x != nil {
+		return x.SchemaChangeCounts
 	}
 	return nil
 }
@@ -3402,14 +3411,18 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
 	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01\x12'\n" +
 	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIdsB\x11\n" +
-	"\x0f_has_query_peer\"\xea\x02\n" +
+	"\x0f_has_query_peer\"\x92\x04\n" +
 	"\x0eBucketProgress\x12'\n" +
 	"\x0fendpoint_hashes\x18\x01 \x03(\x06R\x0eendpointHashes\x12)\n" +
 	"\x10cluster_revision\x18\x02 \x01(\x04R\x0fclusterRevision\x12-\n" +
 	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12*\n" +
 	"\x11log_end_sequences\x18\x04 \x03(\x04R\x0flogEndSequences\x12a\n" +
-	"\x14collection_revisions\x18\x05 \x03(\v2..segue.BucketProgress.CollectionRevisionsEntryR\x13collectionRevisions\x1aF\n" +
+	"\x14collection_revisions\x18\x05 \x03(\v2..segue.BucketProgress.CollectionRevisionsEntryR\x13collectionRevisions\x12_\n" +
+	"\x14schema_change_counts\x18\x06 \x03(\v2-.segue.BucketProgress.SchemaChangeCountsEntryR\x12schemaChangeCounts\x1aF\n" +
 	"\x18CollectionRevisionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
+	"\x17SchemaChangeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\n" +
@@ -3474,7 +3487,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3528,22 +3541,23 @@ var file_seguepb_control_proto_goTypes = []any{
 	nil,                             // 49: segue.AlterCollectionRequest.MetricsEntry
 	nil,                             // 50: segue.ChangeDatabaseRequest.PropertiesEntry
 	nil,                             // 51: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 52: segue.GraceTimes.CollectionsEntry
-	nil,                             // 53: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 54: segue.LogReport
-	(*RecallAudit)(nil),             // 55: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 56: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 57: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 58: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 59: segue.CollectionRecord
-	(*Manifest)(nil),                // 60: segue.Manifest
-	(*PathStep)(nil),                // 61: segue.PathStep
-	(*Schema)(nil),                  // 62: segue.Schema
-	(*SchemaChange)(nil),            // 63: segue.SchemaChange
-	(*Segment)(nil),                 // 64: segue.Segment
-	(*Shard)(nil),                   // 65: segue.Shard
-	(*Database)(nil),                // 66: segue.Database
-	(Metric)(0),                     // 67: segue.Metric
+	nil,                             // 52: segue.BucketProgress.SchemaChangeCountsEntry
+	nil,                             // 53: segue.GraceTimes.CollectionsEntry
+	nil,                             // 54: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 55: segue.LogReport
+	(*RecallAudit)(nil),             // 56: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 57: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 58: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 59: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 60: segue.CollectionRecord
+	(*Manifest)(nil),                // 61: segue.Manifest
+	(*PathStep)(nil),                // 62: segue.PathStep
+	(*Schema)(nil),                  // 63: segue.Schema
+	(*SchemaChange)(nil),            // 64: segue.SchemaChange
+	(*Segment)(nil),                 // 65: segue.Segment
+	(*Shard)(nil),                   // 66: segue.Shard
+	(*Database)(nil),                // 67: segue.Database
+	(Metric)(0),                     // 68: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
@@ -3552,88 +3566,89 @@ var file_seguepb_control_proto_depIdxs = []int32{
 	40, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	11, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	54, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	55, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
 	41, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
 	37, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	55, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	56, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	56, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	57, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
 	10, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
 	42, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
 	43, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
 	12, // 14: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
 	13, // 15: segue.RunningIterations.views:type_name -> segue.RetainedView
-	57, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	58, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	58, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	59, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	15, // 18: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
 	18, // 19: segue.NodeDirective.routing:type_name -> segue.Routing
-	56, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	59, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	60, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	57, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	60, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	61, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
 	16, // 23: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
 	17, // 24: segue.FilterUses.uses:type_name -> segue.FilterUse
 	0,  // 25: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	61, // 26: segue.FilterUse.path:type_name -> segue.PathStep
+	62, // 26: segue.FilterUse.path:type_name -> segue.PathStep
 	19, // 27: segue.Routing.collections:type_name -> segue.CollectionRoute
 	44, // 28: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
 	45, // 29: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
 	46, // 30: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	59, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	60, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
 	20, // 32: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	62, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	63, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
 	47, // 34: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
 	48, // 35: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
 	49, // 36: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	63, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	64, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
 	1,  // 38: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
 	50, // 39: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	64, // 40: segue.CollectionState.segments:type_name -> segue.Segment
+	65, // 40: segue.CollectionState.segments:type_name -> segue.Segment
 	37, // 41: segue.Assignment.shards:type_name -> segue.ShardAssignment
 	38, // 42: segue.Assignment.drains:type_name -> segue.DrainRecord
 	51, // 43: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	52, // 44: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	53, // 45: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	65, // 46: segue.ShardAssignment.shard:type_name -> segue.Shard
-	8,  // 47: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	7,  // 48: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 49: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	16, // 50: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	10, // 51: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	66, // 52: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	67, // 53: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	36, // 54: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	9,  // 55: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	21, // 56: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	23, // 57: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	24, // 58: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	25, // 59: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	26, // 60: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	27, // 61: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	2,  // 62: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
-	29, // 63: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	31, // 64: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	31, // 65: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	31, // 66: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	31, // 67: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	3,  // 68: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	14, // 69: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	22, // 70: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	28, // 71: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	28, // 72: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	28, // 73: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	28, // 74: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	28, // 75: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	28, // 76: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
-	30, // 77: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	32, // 78: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	32, // 79: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	32, // 80: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	59, // 81: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	4,  // 82: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	69, // [69:83] is the sub-list for method output_type
-	55, // [55:69] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	52, // 44: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
+	53, // 45: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	54, // 46: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	66, // 47: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 48: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 49: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 50: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	16, // 51: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	10, // 52: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	67, // 53: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	68, // 54: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	36, // 55: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 56: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	21, // 57: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	23, // 58: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	24, // 59: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	25, // 60: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	26, // 61: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	27, // 62: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 63: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	29, // 64: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	31, // 65: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	31, // 66: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	31, // 67: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	31, // 68: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 69: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	14, // 70: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	22, // 71: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	28, // 72: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	28, // 73: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	28, // 74: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	28, // 75: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	28, // 76: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	28, // 77: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	30, // 78: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	32, // 79: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	32, // 80: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	32, // 81: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	60, // 82: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 83: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	70, // [70:84] is the sub-list for method output_type
+	56, // [56:70] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3655,7 +3670,7 @@ func file_seguepb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
