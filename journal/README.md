@@ -153,7 +153,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 ## Measurements and checks
 
 - [The baseline commit](measurements/baseline.md)
-- [Where the time goes at full size](measurements/where-the-time-goes.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md), and [again in 0.8.0](measurements/where-the-time-goes-in-0.8.0.md)
 - [Bugs found by `segue-dev verify`](measurements/bugs-found-by-verify.md)
 - [Checking resends, filters and aliases](measurements/checker-scripts.md)
 - [The duration of CI](measurements/ci-duration.md)
