@@ -85,6 +85,14 @@ func (c *collection) replaySearch(s *searchCase, request *seguepb.ReadRequest, t
 	totals.addWork(c, 1)
 }
 
+// drawCase returns the index of the case of a query, in the proportions of the weights.
+func drawCase(cases []searchCase, query int) (index int) {
+	for rest := getFraction(uint64(query) + 1<<32); index < len(cases)-1 && rest >= cases[index].weight; index++ {
+		rest -= cases[index].weight
+	}
+	return index
+}
+
 // replayCases interleaves b.N searches of cases in the proportions of their weights, and prints the means of each.
 func (c *collection) replayCases(cases []searchCase) {
 	expected := c.findExactResults(cases)
@@ -103,10 +111,7 @@ func (c *collection) replayCases(cases []searchCase) {
 		totals = make([]replayTotals, len(cases))
 		runtime.GC()
 		for query := range b.N {
-			index := 0
-			for rest := getFraction(uint64(query) + 1<<32); index < len(cases)-1 && rest >= cases[index].weight; index++ {
-				rest -= cases[index].weight
-			}
+			index := drawCase(cases, query)
 			// The option -tagfocus of pprof selects a case.
 			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("case", cases[index].name)))
 			request, _ := c.makeRequest(&cases[index], *recallQueriesFlag+query)
