@@ -760,6 +760,7 @@ type Search struct {
 	MinProbeCount uint32 `protobuf:"varint,12,opt,name=min_probe_count,json=minProbeCount,proto3" json:"min_probe_count,omitempty"`
 	// The node may return only ivf.GetShareCount(limit, hash_fraction) hits per vector. If the merge uses up a node's
 	// share, or the best hits are on too few nodes, the caller repeats the search without it and with hash_fraction 1.
+	// The feature binomial_shares raises that count to ivf.ComputeShareCount.
 	ReturnsShare bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	// An ivf.Effort; 0 is the default. Any other value needs the feature search_effort.
 	Effort uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`

@@ -65,7 +65,6 @@ INTERMITTENT_CASES = [
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
     ("BUG-3023", "repaired_record_reuses_field_and_partition_ids"),
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
-    ("BUG-2606", "many_shards_repeat_searches"),
 ]
 FIXED_CASES = [
     "standby_with_expired_certificate_takes_over",

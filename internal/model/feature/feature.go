@@ -51,6 +51,8 @@ const (
 	RetainedViews
 	// StopWordOrder is a proxy's knowledge of the built-in analyzers that remove stop words before the stemmer.
 	StopWordOrder
+	// BinomialShares is ivf.ComputeShareCount for Search.returns_share, and a proxy's repeat of only the exhausted calls.
+	BinomialShares
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -89,6 +91,7 @@ var definitions = []struct {
 	{SparseSearch, "sparse_search", 3},
 	{RetainedViews, "retained_views", 0},
 	{StopWordOrder, "stop_word_order", 0},
+	{BinomialShares, "binomial_shares", 0},
 }
 
 // GetSupported returns the features of this binary.

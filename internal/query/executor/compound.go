@@ -78,7 +78,7 @@ func (e *executor) findHits(
 func (e *executor) acquireChild(request *seguepb.ReadRequest) *executor {
 	child := executorPool.Get().(*executor)
 	child.views, child.request, child.binding, child.checkpoint = e.views, request, e.binding, e.checkpoint
-	child.residency.isDisabled = e.residency.isDisabled
+	child.residency.isDisabled, child.subSearchCount = e.residency.isDisabled, len(e.request.GetSubSearches())
 	return child
 }
 

@@ -108,6 +108,8 @@ type executor struct {
 	views    []*shard.View
 	request  *seguepb.ReadRequest
 	response *seguepb.ReadResponse
+	// subSearchCount is the number of sub-searches of the request that has started this one, or 0.
+	subSearchCount int
 	// schema is the earliest of the views.
 	schema  *seguepb.Schema
 	program *filter.Program

@@ -115,12 +115,16 @@ func (e *executor) executeSearch(hasKeys bool) error {
 	} else {
 		e.query.MinProbeCount = int(search.GetMinProbeCount())
 	}
+	vectors := column.Cast[float32](search.GetVectors())
+	if feature.Set(e.request.GetRequiredFeatures()).Contains(feature.BinomialShares) {
+		vectorCount := max(e.subSearchCount, 1) * len(vectors) / dimension
+		e.query.ShareCount = ivf.ComputeShareCount(e.query.K, e.query.HashFraction, vectorCount)
+	}
 	if e.cold.ctx != nil {
 		e.query.Loader = e
 	}
 	searcher := ivf.AcquireSearcher()
 	defer searcher.Release()
-	vectors := column.Cast[float32](search.GetVectors())
 	e.response.HitCounts = slices.Grow(e.response.HitCounts, len(vectors)/dimension)[:len(vectors)/dimension]
 	for index := range e.response.HitCounts {
 		if e.checkpoint.ShouldStop(10 * time.Microsecond) {

@@ -12,7 +12,6 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
-	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // compoundPlan is the sub-searches of a read. Each call has all of them, so hedges and retries keep them on one view.
@@ -132,14 +131,11 @@ func (p *compoundPlan) recordSearchTimes(nodeTime time.Duration) {
 	}
 }
 
-// setShareCounts returns the limit of a query vector, or 0 if the nodes have withheld none of its hits.
-func (p *compoundPlan) setShareCounts(shares []nodeShare, queryIndex int) (limit int) {
+// getShareLimit returns the limit of a query vector, or 0 if the nodes have withheld none of its hits.
+func (p *compoundPlan) getShareLimit(queryIndex int) int {
 	message := p.messages[queryIndex/p.queryCount]
 	if !message.GetSearch().GetReturnsShare() {
 		return 0
-	}
-	for index := range shares {
-		shares[index].shareCount = ivf.GetShareCount(int(message.GetLimit()), float32(shares[index].hashFraction))
 	}
 	return int(message.GetLimit())
 }

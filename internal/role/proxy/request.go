@@ -77,7 +77,7 @@ func (e *requestEncoder) AppendBinary(buffer []byte) ([]byte, error) {
 	for _, index := range c.shardIndexes {
 		shardIDs = append(shardIDs, r.route.shards[index].GetId())
 	}
-	buffer = readcodec.AppendCallFields(append(buffer, e.shared...), c.requestID, shardIDs, c.getHashFraction())
+	buffer = readcodec.AppendCallFields(append(buffer, e.shared...), c.requestID, shardIDs, c.hashFraction)
 	if e.sharedError != nil || e.callFilter == nil {
 		return buffer, e.sharedError
 	}
@@ -87,7 +87,7 @@ func (e *requestEncoder) AppendBinary(buffer []byte) ([]byte, error) {
 // selectCall makes AppendBinary encode c.
 func (e *requestEncoder) selectCall(c *call) {
 	r := c.read
-	if e.call = c; r.hasFilterPerCall() {
+	if e.call, c.hashFraction = c, c.getHashFraction(); r.hasFilterPerCall() {
 		var keyRows []uint32
 		for _, index := range c.shardIndexes {
 			keyRows = append(keyRows, r.shards[index].keyRows...)

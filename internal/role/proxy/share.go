@@ -4,39 +4,98 @@ import (
 	"math"
 	"slices"
 
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/ivf"
 )
 
-// isShortOfHits reports whether Search.returns_share may have cost a query vector some of its best hits, because they
-// are not spread over the nodes like the hash space. Every shard must have its answer.
-func (r *read) isShortOfHits() bool {
-	if !r.search.GetReturnsShare() {
-		return false
+// maxSkewProbability bounds the share of the requests that isSkewed repeats although their hits are spread at random.
+const maxSkewProbability = 0.002
+
+// selectShareRule requires feature.BinomialShares only if every proxy does, because it can change the hits of a page.
+func (r *read) selectShareRule() {
+	proxyFeatures := feature.Set(r.reader.router.table.Load().source.GetProxyFeatures())
+	if r.search.GetReturnsShare() && proxyFeatures.Contains(feature.BinomialShares) &&
+		r.admittedRoute.hasFeatures(feature.BinomialShares) {
+		r.requiredFeatures |= feature.BinomialShares
 	}
-	limit, shares := r.options.Offset+r.options.Limit, make([]nodeShare, 0, 16)
+}
+
+// reopenShortShards discards the answers that Search.returns_share may have cost some of the best hits, so that their
+// shards are asked for the whole limit. Every shard must have its answer.
+func (r *read) reopenShortShards() {
+	if r.search == nil {
+		return
+	}
+	shares, hasShare := make([]nodeShare, 0, 32), false
 	for _, c := range r.calls {
 		if c.state == callAccepted {
-			fraction := c.getHashFraction()
-			shares = append(shares, nodeShare{
-				call: c, hashFraction: float64(fraction), shareCount: ivf.GetShareCount(limit, fraction),
-			})
+			shares = append(shares, nodeShare{call: c, hashFraction: float64(c.hashFraction)})
+			hasShare = hasShare || c.hashFraction < 1
 		}
 	}
-	for queryIndex := 0; queryIndex < r.queryCount && len(shares) > 1; queryIndex++ {
+	if !hasShare {
+		return
+	}
+	repeatsAll := r.checkShares(shares)
+	if !repeatsAll && !slices.ContainsFunc(shares, func(s nodeShare) bool { return s.isExhausted }) {
+		return
+	}
+	if r.search.ReturnsShare {
+		r.reader.metrics.repeatedSearches.Inc()
+	}
+	r.search.ReturnsShare, r.calls = false, r.calls[:0]
+	for _, share := range shares {
+		if !repeatsAll && !share.isExhausted {
+			r.calls = append(r.calls, share.call)
+			continue
+		}
+		for _, index := range share.call.shardIndexes {
+			r.shards[index].answer = nil
+		}
+	}
+}
+
+// checkShares sets each isExhausted, unless it reports that all calls must be repeated.
+func (r *read) checkShares(shares []nodeShare) (repeatsAll bool) {
+	isBinomial, previousLimit := r.requiredFeatures.Contains(feature.BinomialShares), 0
+	for queryIndex := range r.queryCount {
 		for index := range shares {
 			shares[index].selectNextVector(queryIndex)
 		}
+		limit := r.options.Offset + r.options.Limit
 		if r.compound != nil {
-			if limit = r.compound.setShareCounts(shares, queryIndex); limit == 0 {
+			if limit = r.compound.getShareLimit(queryIndex); limit == 0 {
 				continue
 			}
 		}
-		if mergeShares(shares, limit) || isSkewed(shares) {
+		if limit != previousLimit {
+			previousLimit = limit
+			r.setShareCounts(shares, limit)
+		}
+		isExhausted := mergeShares(shares, limit)
+		if !isBinomial && (isExhausted || exceedsChiSquaredLimit(shares)) {
+			return true
+		}
+		// A repeated call has lost its hash fraction, and the first answers have passed this test.
+		if isBinomial && r.search.ReturnsShare && isSkewed(shares, r.queryCount) {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *read) setShareCounts(shares []nodeShare, limit int) {
+	for index := range shares {
+		switch share, fraction := &shares[index], shares[index].call.hashFraction; {
+		case index > 0 && fraction == shares[index-1].call.hashFraction:
+			share.shareCount = shares[index-1].shareCount
+		case r.requiredFeatures.Contains(feature.BinomialShares):
+			share.shareCount = ivf.ComputeShareCount(limit, fraction, r.queryCount)
+		default:
+			share.shareCount = ivf.GetShareCount(limit, fraction)
+		}
+	}
 }
 
 // nodeShare is the hits of one accepted call for one query vector.
@@ -49,6 +108,8 @@ type nodeShare struct {
 	nextOffset int
 	// The first mergedCount hits are in the merged result.
 	mergedCount int
+	// isExhausted is set once the result of a query vector may need a hit that the node has withheld.
+	isExhausted bool
 }
 
 func (s *nodeShare) selectNextVector(queryIndex int) {
@@ -67,8 +128,8 @@ func (s *nodeShare) precedesShare(other *nodeShare) bool {
 	return float64(s.mergedCount)*other.hashFraction < float64(other.mergedCount)*s.hashFraction
 }
 
-// mergeShares sets each mergedCount for a result of limit hits. It stops if the result needs another hit when a node
-// that may have withheld some has none left.
+// mergeShares sets each mergedCount for a result of limit hits. It marks each node that may have withheld hits and has
+// none left when the result needs another, and reports whether there is one.
 func mergeShares(shares []nodeShare, limit int) (isExhausted bool) {
 	for range limit {
 		var best *nodeShare
@@ -79,7 +140,7 @@ func mergeShares(shares []nodeShare, limit int) (isExhausted bool) {
 					best = share
 				}
 			case share.mergedCount == share.shareCount:
-				return true
+				share.isExhausted, isExhausted = true, true
 			}
 		}
 		if best == nil {
@@ -87,12 +148,33 @@ func mergeShares(shares []nodeShare, limit int) (isExhausted bool) {
 		}
 		best.mergedCount++
 	}
-	return false
+	return isExhausted
 }
 
-// isSkewed is a chi-squared test of the merged hits against the hash fractions. A node that holds several times its
-// part of the results has pruned them with too small a margin.
-func isSkewed(shares []nodeShare) bool {
+// hasPrunedShare reports whether a node has pruned. One that scans exactly returns more or fewer hits than its share.
+func hasPrunedShare(shares []nodeShare) bool {
+	return slices.ContainsFunc(shares, func(s nodeShare) bool { return len(s.distances) == s.shareCount })
+}
+
+// isSkewed tests the merged hits against the hash fractions. A node that holds several times its part of the results
+// has pruned them with too small a margin. The statistic is the likelihood ratio of a Pólya urn, in which a hit makes
+// its node more likely, and the multinomial distribution. Its mean is 1 for any limit and any number of nodes, so
+// Markov's inequality bounds the false alarms.
+func isSkewed(shares []nodeShare, vectorCount int) bool {
+	var logRatio float64
+	mergedCount := 0
+	for _, share := range shares {
+		for earlierCount := 1; earlierCount < share.mergedCount; earlierCount++ {
+			logRatio += math.Log1p(float64(earlierCount) / share.hashFraction)
+		}
+		mergedCount += share.mergedCount
+	}
+	logFactorial, _ := math.Lgamma(float64(mergedCount + 1))
+	return logRatio-logFactorial > math.Log(float64(vectorCount)/maxSkewProbability) && hasPrunedShare(shares)
+}
+
+// exceedsChiSquaredLimit replaces isSkewed without feature.BinomialShares, so that all proxies repeat the same searches.
+func exceedsChiSquaredLimit(shares []nodeShare) bool {
 	const maxDeviations = 3
 	var mergedCount, statistic float64
 	for _, share := range shares {
@@ -103,10 +185,8 @@ func isSkewed(shares []nodeShare) bool {
 		excess := float64(share.mergedCount) - expectedCount
 		statistic += excess * excess / expectedCount
 	}
-	// A node that scans exactly returns more or fewer hits than its share.
-	hasPruned := slices.ContainsFunc(shares, func(s nodeShare) bool { return len(s.distances) == s.shareCount })
 	degreesOfFreedom := float64(len(shares) - 1)
-	return hasPruned && statistic > degreesOfFreedom+maxDeviations*math.Sqrt(2*degreesOfFreedom)
+	return hasPrunedShare(shares) && statistic > degreesOfFreedom+maxDeviations*math.Sqrt(2*degreesOfFreedom)
 }
 
 func (c *call) getHitCount(queryIndex int) int {
@@ -119,7 +199,7 @@ func (c *call) getHashFraction() float32 {
 	if r.search == nil {
 		return 0
 	} else if !r.search.GetReturnsShare() {
-		// Only isShortOfHits checks that the results are spread evenly over the hash space.
+		// Only reopenShortShards checks that the results are spread evenly over the hash space.
 		return 1
 	}
 	var hashCount uint64

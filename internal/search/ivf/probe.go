@@ -60,8 +60,8 @@ func (s *Searcher) scanProbes(p *plan) {
 // getCodeDeviations lowers codeDeviations for a share of a collection. The threshold of a share is that of more
 // than k global neighbors, so the results have a margin already. That margin is smaller for a difficult query, whose
 // results are all about as near as the threshold.
-func getCodeDeviations(k int, hashFraction, difficulty float32) float32 {
-	depthRatio := float64(GetShareCount(k, hashFraction)) / (float64(k) * float64(hashFraction))
+func getCodeDeviations(query *Query, difficulty float32) float32 {
+	depthRatio := float64(query.getShareCount()) / (float64(query.K) * float64(query.HashFraction))
 	shareMargin := min(shareDeviations*math.Log(depthRatio), codeDeviations-minCodeDeviations)
 	return codeDeviations - float32(max(shareMargin, 0))*computeSqrt(min(highDifficulty/difficulty, 1))
 }

@@ -1,7 +1,6 @@
 package ivf
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -158,7 +157,7 @@ func (s *Searcher) runRounds() (isComplete bool) {
 	s.earlierCodeCount = s.statistics.ScannedCodes
 	query, pruneCount := &s.query, s.hitCount
 	if s.planSearch() {
-		pruneCount = GetShareCount(query.K, query.HashFraction)
+		pruneCount = query.getShareCount()
 		if query.ReturnsShare {
 			s.hitCount = pruneCount
 		}
@@ -195,16 +194,6 @@ func (s *Searcher) mergeHits() {
 	// Regions overlap, so a row can be found twice.
 	s.results = slices.Compact(s.hits.appendSorted(s.results))
 	s.results = s.results[:min(len(s.results), s.hitCount)]
-}
-
-// GetShareCount returns how many of the k global results a share of a hash-sharded collection can
-// practically hold: the binomial mean plus 2.5 standard deviations. That loses under 0.1% recall.
-func GetShareCount(k int, hashFraction float32) int {
-	if !(hashFraction > 0 && hashFraction < 1) {
-		return k
-	}
-	mean := float64(k) * float64(hashFraction)
-	return min(k, int(math.Ceil(mean+2.5*math.Sqrt(mean*float64(1-hashFraction))+0.5)))
 }
 
 // dropReferences keeps a pooled searcher from retaining the caller's memory.
