@@ -679,8 +679,10 @@ type NodeReport struct {
 	RequestCounts *RequestCounts `protobuf:"bytes,80,opt,name=request_counts,json=requestCounts,proto3" json:"request_counts,omitempty"`
 	// Nodes that query or compact: memory.Usage.OwnBytes.
 	MemoryUsedBytes uint64 `protobuf:"varint,81,opt,name=memory_used_bytes,json=memoryUsedBytes,proto3" json:"memory_used_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Proxies, while NodeDirective.shifted_addresses is not empty. A proxy before 0.8.0 shifts no reads, and omits it.
+	ReadShift     *ReadShiftReport `protobuf:"bytes,90,opt,name=read_shift,json=readShift,proto3" json:"read_shift,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -930,6 +932,165 @@ func (x *NodeReport) GetMemoryUsedBytes() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetReadShift() *ReadShiftReport {
+	if x != nil {
+		return x.ReadShift
+	}
+	return nil
+}
+
+// What a proxy has measured while it shifts reads. The leader compares two reports.
+type ReadShiftReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The proxy's monotonic clock.
+	ClockUs uint64 `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// The elements of NodeDirective.shifted_addresses of whose reads the proxy now shifts all, and not only a part.
+	FullyShiftedAddresses []string `protobuf:"bytes,2,rep,name=fully_shifted_addresses,json=fullyShiftedAddresses,proto3" json:"fully_shifted_addresses,omitempty"`
+	// Those to which it had sent no recent call when their shift began.
+	IdleAddresses []string `protobuf:"bytes,3,rep,name=idle_addresses,json=idleAddresses,proto3" json:"idle_addresses,omitempty"`
+	// By the query node's address. An entry starts at 0 again after its node has been absent.
+	CallTotals    map[string]*CallTotals `protobuf:"bytes,4,rep,name=call_totals,json=callTotals,proto3" json:"call_totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadShiftReport) Reset() {
+	*x = ReadShiftReport{}
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadShiftReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadShiftReport) ProtoMessage() {}
+
+func (x *ReadShiftReport) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadShiftReport.ProtoReflect.Descriptor instead.
+func (*ReadShiftReport) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadShiftReport) GetClockUs() uint64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *ReadShiftReport) GetFullyShiftedAddresses() []string {
+	if x != nil {
+		return x.FullyShiftedAddresses
+	}
+	return nil
+}
+
+func (x *ReadShiftReport) GetIdleAddresses() []string {
+	if x != nil {
+		return x.IdleAddresses
+	}
+	return nil
+}
+
+func (x *ReadShiftReport) GetCallTotals() map[string]*CallTotals {
+	if x != nil {
+		return x.CallTotals
+	}
+	return nil
+}
+
+type CallTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The calls that the node has answered with a result, and the sum of their ReadResponse.execution_us.
+	AnsweredCount uint64 `protobuf:"varint,1,opt,name=answered_count,json=answeredCount,proto3" json:"answered_count,omitempty"`
+	ExecutionUs   uint64 `protobuf:"varint,2,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
+	// The calls that it has refused, or that were cancelled because another replica was faster.
+	FailedCount uint64 `protobuf:"varint,3,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	// The calls for which it was to replace a shifted node, and those of them that went to that node, because it was late.
+	ShiftedCount  uint64 `protobuf:"varint,4,opt,name=shifted_count,json=shiftedCount,proto3" json:"shifted_count,omitempty"`
+	ReturnedCount uint64 `protobuf:"varint,5,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallTotals) Reset() {
+	*x = CallTotals{}
+	mi := &file_seguepb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallTotals) ProtoMessage() {}
+
+func (x *CallTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallTotals.ProtoReflect.Descriptor instead.
+func (*CallTotals) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CallTotals) GetAnsweredCount() uint64 {
+	if x != nil {
+		return x.AnsweredCount
+	}
+	return 0
+}
+
+func (x *CallTotals) GetExecutionUs() uint64 {
+	if x != nil {
+		return x.ExecutionUs
+	}
+	return 0
+}
+
+func (x *CallTotals) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *CallTotals) GetShiftedCount() uint64 {
+	if x != nil {
+		return x.ShiftedCount
+	}
+	return 0
+}
+
+func (x *CallTotals) GetReturnedCount() uint64 {
+	if x != nil {
+		return x.ReturnedCount
+	}
+	return 0
+}
+
 // The reads and writes that a proxy has admitted since its start.
 type RequestCounts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -944,7 +1105,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1117,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1130,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestCounts) GetTotalCount() uint64 {
@@ -1032,7 +1193,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1205,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1218,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetCollectionId() uint64 {
@@ -1206,7 +1367,7 @@ type RunningIterations struct {
 
 func (x *RunningIterations) Reset() {
 	*x = RunningIterations{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1379,7 @@ func (x *RunningIterations) String() string {
 func (*RunningIterations) ProtoMessage() {}
 
 func (x *RunningIterations) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1392,7 @@ func (x *RunningIterations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningIterations.ProtoReflect.Descriptor instead.
 func (*RunningIterations) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunningIterations) GetViews() []*RetainedView {
@@ -1259,7 +1420,7 @@ type RetainedView struct {
 
 func (x *RetainedView) Reset() {
 	*x = RetainedView{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1432,7 @@ func (x *RetainedView) String() string {
 func (*RetainedView) ProtoMessage() {}
 
 func (x *RetainedView) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1445,7 @@ func (x *RetainedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedView.ProtoReflect.Descriptor instead.
 func (*RetainedView) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainedView) GetId() uint64 {
@@ -1337,13 +1498,15 @@ type NodeDirective struct {
 	IsEjected bool `protobuf:"varint,53,opt,name=is_ejected,json=isEjected,proto3" json:"is_ejected,omitempty"`
 	// Log nodes: some node does not restore a lost chunk from its copy. A leader before 0.7.0 does not state it.
 	HasNodeWithoutChunkCopies bool `protobuf:"varint,54,opt,name=has_node_without_chunk_copies,json=hasNodeWithoutChunkCopies,proto3" json:"has_node_without_chunk_copies,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Proxies: the query nodes that are about to get a drain permit. They get a read only if no other replica keeps up.
+	ShiftedAddresses []string `protobuf:"bytes,90,rep,name=shifted_addresses,json=shiftedAddresses,proto3" json:"shifted_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1518,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1531,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1497,6 +1660,13 @@ func (x *NodeDirective) GetHasNodeWithoutChunkCopies() bool {
 	return false
 }
 
+func (x *NodeDirective) GetShiftedAddresses() []string {
+	if x != nil {
+		return x.ShiftedAddresses
+	}
+	return nil
+}
+
 type ReplicaAssignment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection *CollectionRecord      `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -1521,7 +1691,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1703,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1716,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1621,7 +1791,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1803,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1816,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1671,7 +1841,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1853,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1866,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1750,7 +1920,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1932,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1945,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -1846,7 +2016,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2028,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2041,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -1956,7 +2126,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2138,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2151,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -2008,7 +2178,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2190,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2203,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -2058,7 +2228,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2240,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2253,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 type CreateCollectionRequest struct {
@@ -2101,7 +2271,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2283,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2296,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2190,7 +2360,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2372,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2385,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2269,7 +2439,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2451,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2464,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2319,7 +2489,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2501,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2514,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2387,7 +2557,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2569,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2582,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2453,7 +2623,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2635,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2648,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2498,7 +2668,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2680,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2693,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2541,7 +2711,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2723,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2736,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 type CollectionRequest struct {
@@ -2578,7 +2748,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2760,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2773,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2626,7 +2796,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2808,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2821,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2697,7 +2867,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2879,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2892,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2801,7 +2971,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2983,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2996,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -2882,7 +3052,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3064,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3077,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -2932,7 +3102,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3114,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3127,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -3001,7 +3171,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3183,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3196,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -3063,7 +3233,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3245,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3258,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -3169,7 +3339,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xf8\f\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xaf\r\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -3205,13 +3375,31 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\rrecall_audits\x18< \x03(\v2\x12.segue.RecallAuditR\frecallAudits\x12G\n" +
 	"\x12effort_calibration\x18= \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12;\n" +
 	"\x0erequest_counts\x18P \x01(\v2\x14.segue.RequestCountsR\rrequestCounts\x12*\n" +
-	"\x11memory_used_bytes\x18Q \x01(\x04R\x0fmemoryUsedBytes\x1aP\n" +
+	"\x11memory_used_bytes\x18Q \x01(\x04R\x0fmemoryUsedBytes\x125\n" +
+	"\n" +
+	"read_shift\x18Z \x01(\v2\x16.segue.ReadShiftReportR\treadShift\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x10\n" +
 	"\x0e_serving_coresB\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
-	"\r_bucket_errorJ\x04\b\f\x10\r\"\xf1\x01\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\"\xa6\x02\n" +
+	"\x0fReadShiftReport\x12\x19\n" +
+	"\bclock_us\x18\x01 \x01(\x04R\aclockUs\x126\n" +
+	"\x17fully_shifted_addresses\x18\x02 \x03(\tR\x15fullyShiftedAddresses\x12%\n" +
+	"\x0eidle_addresses\x18\x03 \x03(\tR\ridleAddresses\x12G\n" +
+	"\vcall_totals\x18\x04 \x03(\v2&.segue.ReadShiftReport.CallTotalsEntryR\n" +
+	"callTotals\x1aP\n" +
+	"\x0fCallTotalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.segue.CallTotalsR\x05value:\x028\x01\"\xc5\x01\n" +
+	"\n" +
+	"CallTotals\x12%\n" +
+	"\x0eanswered_count\x18\x01 \x01(\x04R\ransweredCount\x12!\n" +
+	"\fexecution_us\x18\x02 \x01(\x04R\vexecutionUs\x12!\n" +
+	"\ffailed_count\x18\x03 \x01(\x04R\vfailedCount\x12#\n" +
+	"\rshifted_count\x18\x04 \x01(\x04R\fshiftedCount\x12%\n" +
+	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\"\xf1\x01\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +
@@ -3252,7 +3440,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"5\n" +
 	"\fRetainedView\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xbb\x06\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xe8\x06\n" +
 	"\rNodeDirective\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -3272,7 +3460,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x12effort_calibration\x18< \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12\x1d\n" +
 	"\n" +
 	"is_ejected\x185 \x01(\bR\tisEjected\x12@\n" +
-	"\x1dhas_node_without_chunk_copies\x186 \x01(\bR\x19hasNodeWithoutChunkCopies\"\xb0\x03\n" +
+	"\x1dhas_node_without_chunk_copies\x186 \x01(\bR\x19hasNodeWithoutChunkCopies\x12+\n" +
+	"\x11shifted_addresses\x18Z \x03(\tR\x10shiftedAddresses\"\xb0\x03\n" +
 	"\x11ReplicaAssignment\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.segue.CollectionRecordR\n" +
@@ -3487,7 +3676,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3499,156 +3688,162 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*VersionRange)(nil),            // 7: segue.VersionRange
 	(*NodeRegistration)(nil),        // 8: segue.NodeRegistration
 	(*NodeReport)(nil),              // 9: segue.NodeReport
-	(*RequestCounts)(nil),           // 10: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 11: segue.ReplicaReport
-	(*RunningIterations)(nil),       // 12: segue.RunningIterations
-	(*RetainedView)(nil),            // 13: segue.RetainedView
-	(*NodeDirective)(nil),           // 14: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 15: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 16: segue.FilterUses
-	(*FilterUse)(nil),               // 17: segue.FilterUse
-	(*Routing)(nil),                 // 18: segue.Routing
-	(*CollectionRoute)(nil),         // 19: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 20: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 21: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 22: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 23: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 24: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 25: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 26: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 27: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 28: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 29: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 30: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 31: segue.CollectionRequest
-	(*CollectionState)(nil),         // 32: segue.CollectionState
-	(*Assignment)(nil),              // 33: segue.Assignment
-	(*BucketProgress)(nil),          // 34: segue.BucketProgress
-	(*GraceTimes)(nil),              // 35: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 36: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 37: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 38: segue.DrainRecord
-	nil,                             // 39: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 40: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 41: segue.NodeReport.FilterUsesEntry
-	nil,                             // 42: segue.RequestCounts.CallCountsEntry
-	nil,                             // 43: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 44: segue.Routing.AliasesEntry
-	nil,                             // 45: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 46: segue.Routing.DatabasesEntry
-	nil,                             // 47: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 48: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 49: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 50: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 51: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 52: segue.BucketProgress.SchemaChangeCountsEntry
-	nil,                             // 53: segue.GraceTimes.CollectionsEntry
-	nil,                             // 54: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 55: segue.LogReport
-	(*RecallAudit)(nil),             // 56: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 57: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 58: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 59: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 60: segue.CollectionRecord
-	(*Manifest)(nil),                // 61: segue.Manifest
-	(*PathStep)(nil),                // 62: segue.PathStep
-	(*Schema)(nil),                  // 63: segue.Schema
-	(*SchemaChange)(nil),            // 64: segue.SchemaChange
-	(*Segment)(nil),                 // 65: segue.Segment
-	(*Shard)(nil),                   // 66: segue.Shard
-	(*Database)(nil),                // 67: segue.Database
-	(Metric)(0),                     // 68: segue.Metric
+	(*ReadShiftReport)(nil),         // 10: segue.ReadShiftReport
+	(*CallTotals)(nil),              // 11: segue.CallTotals
+	(*RequestCounts)(nil),           // 12: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 13: segue.ReplicaReport
+	(*RunningIterations)(nil),       // 14: segue.RunningIterations
+	(*RetainedView)(nil),            // 15: segue.RetainedView
+	(*NodeDirective)(nil),           // 16: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 17: segue.ReplicaAssignment
+	(*FilterUses)(nil),              // 18: segue.FilterUses
+	(*FilterUse)(nil),               // 19: segue.FilterUse
+	(*Routing)(nil),                 // 20: segue.Routing
+	(*CollectionRoute)(nil),         // 21: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 22: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 23: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 24: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 25: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 26: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 27: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 28: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 29: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 30: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 31: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 32: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 33: segue.CollectionRequest
+	(*CollectionState)(nil),         // 34: segue.CollectionState
+	(*Assignment)(nil),              // 35: segue.Assignment
+	(*BucketProgress)(nil),          // 36: segue.BucketProgress
+	(*GraceTimes)(nil),              // 37: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 38: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 39: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 40: segue.DrainRecord
+	nil,                             // 41: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 42: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 43: segue.NodeReport.FilterUsesEntry
+	nil,                             // 44: segue.ReadShiftReport.CallTotalsEntry
+	nil,                             // 45: segue.RequestCounts.CallCountsEntry
+	nil,                             // 46: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 47: segue.Routing.AliasesEntry
+	nil,                             // 48: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 49: segue.Routing.DatabasesEntry
+	nil,                             // 50: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 51: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 52: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 53: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 54: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 55: segue.BucketProgress.SchemaChangeCountsEntry
+	nil,                             // 56: segue.GraceTimes.CollectionsEntry
+	nil,                             // 57: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 58: segue.LogReport
+	(*RecallAudit)(nil),             // 59: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 60: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 61: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 62: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 63: segue.CollectionRecord
+	(*Manifest)(nil),                // 64: segue.Manifest
+	(*PathStep)(nil),                // 65: segue.PathStep
+	(*Schema)(nil),                  // 66: segue.Schema
+	(*SchemaChange)(nil),            // 67: segue.SchemaChange
+	(*Segment)(nil),                 // 68: segue.Segment
+	(*Shard)(nil),                   // 69: segue.Shard
+	(*Database)(nil),                // 70: segue.Database
+	(Metric)(0),                     // 71: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
 	6,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	39, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	40, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	41, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	42, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	11, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	55, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	41, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	37, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	56, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	57, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	10, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	42, // 12: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	43, // 13: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	12, // 14: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
-	13, // 15: segue.RunningIterations.views:type_name -> segue.RetainedView
-	58, // 16: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	59, // 17: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	15, // 18: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	18, // 19: segue.NodeDirective.routing:type_name -> segue.Routing
-	57, // 20: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	60, // 21: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	61, // 22: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	16, // 23: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	17, // 24: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 25: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	62, // 26: segue.FilterUse.path:type_name -> segue.PathStep
-	19, // 27: segue.Routing.collections:type_name -> segue.CollectionRoute
-	44, // 28: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	45, // 29: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	46, // 30: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	60, // 31: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	20, // 32: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	63, // 33: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	47, // 34: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	48, // 35: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	49, // 36: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	64, // 37: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 38: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	50, // 39: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	65, // 40: segue.CollectionState.segments:type_name -> segue.Segment
-	37, // 41: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	38, // 42: segue.Assignment.drains:type_name -> segue.DrainRecord
-	51, // 43: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	52, // 44: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
-	53, // 45: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	54, // 46: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	66, // 47: segue.ShardAssignment.shard:type_name -> segue.Shard
-	8,  // 48: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	7,  // 49: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 50: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	16, // 51: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	10, // 52: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	67, // 53: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	68, // 54: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	36, // 55: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	9,  // 56: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	21, // 57: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	23, // 58: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	24, // 59: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	25, // 60: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	26, // 61: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	27, // 62: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	2,  // 63: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
-	29, // 64: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	31, // 65: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	31, // 66: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	31, // 67: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	31, // 68: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	3,  // 69: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	14, // 70: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	22, // 71: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	28, // 72: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	28, // 73: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	28, // 74: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	28, // 75: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	28, // 76: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	28, // 77: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
-	30, // 78: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	32, // 79: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	32, // 80: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	32, // 81: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	60, // 82: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	4,  // 83: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	70, // [70:84] is the sub-list for method output_type
-	56, // [56:70] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	13, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	58, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	43, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	39, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	59, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	60, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	12, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	10, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
+	44, // 13: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
+	45, // 14: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	46, // 15: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	14, // 16: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
+	15, // 17: segue.RunningIterations.views:type_name -> segue.RetainedView
+	61, // 18: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	62, // 19: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	17, // 20: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	20, // 21: segue.NodeDirective.routing:type_name -> segue.Routing
+	60, // 22: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	63, // 23: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	64, // 24: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	18, // 25: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	19, // 26: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 27: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	65, // 28: segue.FilterUse.path:type_name -> segue.PathStep
+	21, // 29: segue.Routing.collections:type_name -> segue.CollectionRoute
+	47, // 30: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	48, // 31: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	49, // 32: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	63, // 33: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	22, // 34: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	66, // 35: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	50, // 36: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	51, // 37: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	52, // 38: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	67, // 39: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 40: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	53, // 41: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	68, // 42: segue.CollectionState.segments:type_name -> segue.Segment
+	39, // 43: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	40, // 44: segue.Assignment.drains:type_name -> segue.DrainRecord
+	54, // 45: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	55, // 46: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
+	56, // 47: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	57, // 48: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	69, // 49: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 50: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 51: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 52: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	18, // 53: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	11, // 54: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
+	12, // 55: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	70, // 56: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	71, // 57: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	38, // 58: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 59: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	23, // 60: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	25, // 61: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	26, // 62: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	27, // 63: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	28, // 64: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	29, // 65: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 66: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	31, // 67: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	33, // 68: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	33, // 69: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	33, // 70: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	33, // 71: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 72: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	16, // 73: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	24, // 74: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	30, // 75: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	30, // 76: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	30, // 77: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	30, // 78: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	30, // 79: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	30, // 80: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	32, // 81: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	34, // 82: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	34, // 83: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	34, // 84: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	63, // 85: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 86: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	73, // [73:87] is the sub-list for method output_type
+	59, // [59:73] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3662,15 +3857,15 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[7].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[31].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

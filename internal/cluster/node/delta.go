@@ -50,6 +50,7 @@ func EncodeDirective(previous, next *seguepb.NodeDirective) *seguepb.NodeDirecti
 		RequestsUploadProbe: next.GetRequestsUploadProbe(), LogNodeAddresses: next.GetLogNodeAddresses(),
 		DeclinesElection: next.GetDeclinesElection(), CoordinatorAddresses: next.GetCoordinatorAddresses(),
 		IsEjected: next.GetIsEjected(), HasNodeWithoutChunkCopies: next.GetHasNodeWithoutChunkCopies(),
+		ShiftedAddresses: next.GetShiftedAddresses(),
 	}
 	if next.GetEffortCalibration() != previous.GetEffortCalibration() {
 		delta.EffortCalibration = next.GetEffortCalibration()

@@ -101,7 +101,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 // A field that EncodeDirective does not copy would reach a node only in a stream's first directive.
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
-		&seguepb.NodeDirective{}: 18, &seguepb.ReplicaAssignment{}: 9,
+		&seguepb.NodeDirective{}: 19, &seguepb.ReplicaAssignment{}: 9,
 		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 7,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()

@@ -70,5 +70,6 @@ func HasSameContent(next, last *seguepb.NodeDirective) bool {
 		next.GetDeclinesElection() == last.GetDeclinesElection() &&
 		slices.Equal(next.GetLogNodeAddresses(), last.GetLogNodeAddresses()) &&
 		slices.Equal(next.GetCoordinatorAddresses(), last.GetCoordinatorAddresses()) &&
+		slices.Equal(next.GetShiftedAddresses(), last.GetShiftedAddresses()) &&
 		next.GetRequestsUploadProbe() == last.GetRequestsUploadProbe()
 }

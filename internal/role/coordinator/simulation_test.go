@@ -210,6 +210,8 @@ type testNode struct {
 	unconfirmedAddresses       []string
 	disconnectedQueryAddresses []string
 	maxDirectiveBytes          int
+	// extendReport, if set, completes each report under the cluster's mutex.
+	extendReport func(*seguepb.NodeReport)
 }
 
 func newRegistration(id string, generation format.Generation, capabilities ...string) *seguepb.NodeRegistration {
@@ -561,6 +563,9 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 				EndSequence: 7 + uint64(len(s.cluster.unflushedShards)), Shards: s.cluster.unflushedShards,
 			})
 		}
+	}
+	if s.node.extendReport != nil {
+		s.node.extendReport(report)
 	}
 	return report, nil
 }

@@ -30,6 +30,8 @@ type nodePool struct {
 
 	mutex   sync.Mutex
 	entries map[string]*poolEntry
+	// shiftedAddresses is NodeDirective.shifted_addresses.
+	shiftedAddresses []string
 }
 
 type poolEntry struct {

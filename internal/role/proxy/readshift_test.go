@@ -1,0 +1,129 @@
+package proxy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+// shiftFixture has one shard on two nodes, and an explicit clock. The shift of shifted begins at startTime.
+type shiftFixture struct {
+	pool              *nodePool
+	route             *route
+	shifted, survivor *queryNode
+	startTime         time.Duration
+}
+
+func newShiftFixture(t *testing.T) *shiftFixture {
+	router := newTestReader(t, Config{}, makeCollection(startNodes(t, 2))).router
+	f := &shiftFixture{pool: router.nodes, route: router.table.Load().byID[1], startTime: time.Hour}
+	f.shifted, f.survivor = f.route.shards[0].nodes[0], f.route.shards[0].nodes[1]
+	// The survivor has the higher cost, so only the shift gives it a call.
+	f.shifted.progressTime.Store(int64(f.startTime))
+	f.survivor.progressTime.Store(int64(f.startTime + shiftRampDuration - 1))
+	f.survivor.latency.Store(int64(5 * time.Millisecond))
+	f.survivor.callCount.Store(3)
+	f.pool.setShiftedAddresses([]string{f.shifted.address}, f.startTime)
+	return f
+}
+
+// countSurvivorCalls returns how many of 1,000 reads choose the survivor at elapsed after startTime.
+func (f *shiftFixture) countSurvivorCalls(class readClass, elapsed time.Duration) (callCount int) {
+	for range 1000 {
+		r := &read{route: f.route, readPlan: readPlan{class: class}}
+		if r.chooseNode(0, f.startTime+elapsed) == f.survivor {
+			callCount++
+		}
+	}
+	return callCount
+}
+
+func TestShiftMovesARisingShareOfTheReads(t *testing.T) {
+	f := newShiftFixture(t)
+	assert.Zero(t, f.countSurvivorCalls(lightRead, 0))
+	assert.InDelta(t, 500, f.countSurvivorCalls(lightRead, shiftRampDuration/2), 150)
+	assert.Empty(t, f.pool.buildShiftReport(f.startTime+shiftRampDuration/2).GetFullyShiftedAddresses())
+	assert.Equal(t, 1000, f.countSurvivorCalls(lightRead, shiftRampDuration))
+	report := f.pool.buildShiftReport(f.startTime + shiftRampDuration)
+	assert.Equal(t, []string{f.shifted.address}, report.GetFullyShiftedAddresses())
+	assert.Empty(t, report.GetIdleAddresses())
+	assert.Zero(t, report.GetCallTotals()[f.survivor.address].GetReturnedCount())
+
+	f.pool.setShiftedAddresses(nil, f.startTime+shiftRampDuration)
+	assert.Zero(t, f.countSurvivorCalls(lightRead, shiftRampDuration))
+	assert.Nil(t, f.pool.buildShiftReport(f.startTime+shiftRampDuration))
+}
+
+func TestLateSurvivorReturnsTheReadsOfOneClassUntilItHasAnswered(t *testing.T) {
+	const roundTripTime = 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		response *seguepb.ReadResponse
+		duration time.Duration
+		isLate   bool
+	}{
+		"a distant node":    {&seguepb.ReadResponse{}, roundTripTime + 10*time.Millisecond, false},
+		"an expensive read": {&seguepb.ReadResponse{ExecutionUs: 80_000, QueueWaitMs: 80}, 200 * time.Millisecond, false},
+		"a socket's queue":  {&seguepb.ReadResponse{}, roundTripTime + 30*time.Millisecond, true},
+		"a standing queue":  {&seguepb.ReadResponse{QueueWaitMs: 30}, roundTripTime, true},
+		"a refusal":         {&seguepb.ReadResponse{Error: seguepb.ReadError_READ_ERROR_OVERLOADED}, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newShiftFixture(t)
+			f.survivor.shift.recordResponse(&seguepb.ReadResponse{}, lightRead, roundTripTime)
+			f.survivor.shift.recordResponse(test.response, lightRead, test.duration)
+			expectedReturnedCount := map[bool]int{true: 1000}[test.isLate]
+			assert.Equal(t, 1000-expectedReturnedCount, f.countSurvivorCalls(lightRead, shiftRampDuration))
+			totals := f.pool.buildShiftReport(f.startTime).GetCallTotals()[f.survivor.address]
+			assert.EqualValues(t, 1000, totals.GetShiftedCount())
+			assert.EqualValues(t, expectedReturnedCount, totals.GetReturnedCount())
+			assert.Equal(t, 1000, f.countSurvivorCalls(heavyRead, shiftRampDuration))
+			f.survivor.callCount.Store(0)
+			assert.Equal(t, 1000, f.countSurvivorCalls(lightRead, shiftRampDuration))
+		})
+	}
+}
+
+func TestSilentSurvivorReturnsTheReadsUnlessItOnlyRunsScans(t *testing.T) {
+	f := newShiftFixture(t)
+	require.Equal(t, 1000, f.countSurvivorCalls(heavyRead, time.Second))
+	assert.Equal(t, 1000, f.countSurvivorCalls(lightRead, 2*time.Second))
+	assert.Zero(t, f.countSurvivorCalls(lightRead, 2*time.Second+2*maxShiftWait))
+}
+
+func TestShiftedNodeTakesHedgesAndKeepsItsIterations(t *testing.T) {
+	f := newShiftFixture(t)
+	now := f.startTime + shiftRampDuration
+	hedged := &read{route: f.route}
+	hedged.calls = []*call{{node: f.survivor, shardIndexes: []uint32{0}}}
+	assert.Same(t, f.shifted, hedged.chooseNode(0, now))
+	for id := range uint64(20) {
+		page := &read{route: f.route, readPlan: readPlan{iteration: &seguepb.Iteration{Id: id}}}
+		assert.Same(t, page.chooseNode(0, f.startTime), page.chooseNode(0, now))
+	}
+}
+
+func TestShiftReportHasTheCallsOfEachNode(t *testing.T) {
+	mocks := startNodes(t, 2)
+	collection := makeCollection(mocks[:1], mocks[1:])
+	r := newTestReader(t, Config{}, collection)
+	pool, addresses := r.router.nodes, []string{mocks[0].address}
+	pool.setShiftedAddresses(addresses, readClock())
+	assert.Equal(t, addresses, pool.buildShiftReport(readClock()).GetIdleAddresses())
+	pool.setShiftedAddresses(nil, readClock())
+
+	mocks[1].setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
+		response.ExecutionUs = 70
+		return response
+	})
+	callTime := readClock()
+	requireExactCount(t, r, collection)
+	pool.setShiftedAddresses(addresses, callTime)
+	report := pool.buildShiftReport(callTime)
+	assert.Empty(t, report.GetIdleAddresses())
+	assert.EqualValues(t, 1, report.GetCallTotals()[mocks[1].address].GetAnsweredCount())
+	assert.EqualValues(t, 70, report.GetCallTotals()[mocks[1].address].GetExecutionUs())
+}
