@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -18,10 +19,15 @@ const (
 	// verifyingPeerCount nodes are asked at once, so that a dead or paused one causes no delay.
 	verifyingPeerCount  = 3
 	verificationTimeout = 2 * time.Second
+	// peerListingInterval is the period at which a node checks that an unanswered verifying peer is still registered.
+	peerListingInterval = 200 * time.Millisecond
 )
 
 // ErrBucketCopy reports a bucket that has the cluster's records, but is not the one that its nodes use.
 var ErrBucketCopy = errors.New("the bucket is a copy of the cluster's bucket")
+
+// errPeersExited reports that the check must be repeated with other verifying peers.
+var errPeersExited = errors.New("each verifying peer's registration has expired or has been replaced")
 
 // checkBucket writes a probe, which a verifying peer must find in its own bucket. The starting node is the writer,
 // because a replication target also has what the running nodes write. The cluster's only node has no verifying peer,
@@ -98,6 +104,9 @@ func (p *process) confirmProbe(ctx context.Context, key string, peers []*seguepb
 		return err
 	}
 	peer, isFound, err := p.findProbe(ctx, key, peers)
+	if errors.Is(err, errPeersExited) {
+		return err
+	}
 	peerID := peer.GetId()
 	if err != nil {
 		p.verificationFailureTime = cmp.Or(p.verificationFailureTime, time.Now())
@@ -136,12 +145,39 @@ func (p *process) findProbe(
 			answers <- answer{peer, response, err}
 		}()
 	}
+	exited := make(chan struct{})
+	go func() {
+		if p.waitForExits(ctx, peers) {
+			close(exited)
+		}
+	}()
 	for range peers {
-		received := <-answers
+		var received answer
+		select {
+		case received = <-answers:
+		case <-exited:
+			return nil, false, errPeersExited
+		}
 		if received.err == nil {
 			return received.peer, received.response.GetFound(), nil
 		}
 		err = errors.Join(err, fmt.Errorf("node %s: %w", received.peer.GetId(), received.err))
 	}
 	return nil, false, err
+}
+
+// waitForExits reports whether all peers have exited before ctx ends. After a crash of all nodes, a peer's successor
+// accepts the connection, and answers only after its own check, which can wait for this node.
+func (p *process) waitForExits(ctx context.Context, peers []*seguepb.NodeRegistration) (haveExited bool) {
+	isPeer := func(node *seguepb.NodeRegistration) bool {
+		return slices.ContainsFunc(peers, func(peer *seguepb.NodeRegistration) bool {
+			return peer.GetIncarnation() == node.GetIncarnation()
+		})
+	}
+	for syncutil.Sleep(ctx, peerListingInterval) {
+		if _, others, err := p.listRelevantNodes(ctx); err == nil && !slices.ContainsFunc(others, isPeer) {
+			return true
+		}
+	}
+	return false
 }

@@ -65,23 +65,33 @@ func (p *process) checkIdentity(ctx context.Context) error {
 		if isServing {
 			return p.restoreBucketName(ctx)
 		}
-		earlier, later, err := p.listOtherNodes(ctx)
-		if err != nil {
-			return err
+		for {
+			earlier, others, err := p.listRelevantNodes(ctx)
+			if err != nil {
+				return err
+			}
+			if err := p.checkReleases(ctx, others); err != nil {
+				return err
+			}
+			if err := p.checkPredecessors(ctx, earlier); err != nil {
+				return err
+			}
+			if err := p.checkBucket(ctx, membership.RemoveUnsupported(others)); !errors.Is(err, errPeersExited) {
+				return err
+			}
 		}
-		// A predecessor at this process's address has exited, and so has one at that of a later process.
-		earlier = removeReplaced(earlier, append(later, p.env.Registration))
-		// After a loss of etcd's data, running nodes can register later than a starting one.
-		later = slices.DeleteFunc(later, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() })
-		others := slices.Concat(earlier, later)
-		if err := p.checkReleases(ctx, others); err != nil {
-			return err
-		}
-		if err := p.checkPredecessors(ctx, earlier); err != nil {
-			return err
-		}
-		return p.checkBucket(ctx, membership.RemoveUnsupported(others))
 	})
+}
+
+// listRelevantNodes returns the earlier processes that may still run. others also has the later ones that have passed
+// their checks.
+func (p *process) listRelevantNodes(ctx context.Context) (earlier, others []*seguepb.NodeRegistration, err error) {
+	earlier, later, err := p.listOtherNodes(ctx)
+	// A predecessor at this process's address has exited, and so has one at that of a later process.
+	earlier = removeReplaced(earlier, append(later, p.env.Registration))
+	// After a loss of etcd's data, running nodes can register later than a starting one.
+	later = slices.DeleteFunc(later, func(node *seguepb.NodeRegistration) bool { return !node.GetGateChecked() })
+	return earlier, slices.Concat(earlier, later), err
 }
 
 // listOtherNodes returns the processes that registered before this one, and after it.
