@@ -60,7 +60,6 @@ INTERMITTENT_CASES = [
     ("BUG-2310", "added_default_crashes_query_nodes"),
     ("BUG-2316", "queued_reads_exhaust_query_memory"),
     ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
-    ("BUG-2323", "unserved_shard_multiplies_calls"),
     ("BUG-2331", "slow_leader_host_ejects_healthy_nodes"),
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
     ("BUG-3023", "repaired_record_reuses_field_and_partition_ids"),

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
@@ -94,6 +95,10 @@ func (r *read) startInlineCalls() milvusapi.SearchCaller {
 // dispatchInline starts the calls that are due, and suspends the search until the next response or hedge.
 func (r *read) dispatchInline(now time.Duration) milvusapi.SearchCaller {
 	wakeTime, err := r.dispatchCalls(now)
+	if errors.Is(err, errMustPark) {
+		go r.continueSearch()
+		return nil
+	}
 	if err != nil {
 		return r.finishSearch(err)
 	}

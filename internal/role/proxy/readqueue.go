@@ -44,6 +44,7 @@ var (
 type readQueue struct {
 	// backlogStart is when the queue was last empty, or 0 while it is. It is written under mutex.
 	backlogStart atomic.Int64
+	outages      outageTable
 
 	mutex        sync.Mutex
 	limit        concurrencyLimit

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -401,7 +402,7 @@ func TestSearchThatWaitsWhenASurgeStartsIsRefusedAndItsRetryRecognized(t *testin
 	require.NoError(t, err)
 	require.True(t, isWaiting)
 	r.getQueue().waiting.refuseOldest(1)
-	require.ErrorIs(t, r.waitForTurn(t.Context()), errSurge)
+	require.ErrorIs(t, r.waitForTurn(t.Context(), r.wake), errSurge)
 	assert.True(t, reader.refusedReads.takeHash(r.hashRequest()))
 	queue := r.getQueue()
 	r.finishRead(errSurge, nil)
@@ -421,7 +422,7 @@ func TestReadThatWaitsForAProcessorAfterItsTurnLowersTheLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isWaiting)
 	queue.removeRead(other, unknownNodeLoad, false, readClock()-maxShortWait)
-	require.NoError(t, r.waitForTurn(t.Context()))
+	require.NoError(t, r.waitForTurn(t.Context(), r.wake))
 	earlierOffset := queue.limit.offset
 	r.finishRead(context.Canceled, nil)
 	assert.Less(t, queue.limit.offset, earlierOffset)
@@ -439,12 +440,18 @@ func TestReadsOfAShardWithoutReplicasHoldNoTurn(t *testing.T) {
 	for range readCount {
 		clients.Go(func() { _, _ = r.Count(ctx, collection, milvusapi.ReadOptions{}) })
 	}
-	require.Eventually(
-		t,
-		func() bool { return nodes[0].requestCount.Load() == readCount },
-		testTimeout,
-		time.Millisecond,
-	)
+	waitForOutages(t, r, 1, readCount-1)
+	queue := getLightQueue(r)
+	queue.mutex.Lock()
+	assert.Zero(t, queue.runningCount+queue.waiting.Len())
+	queue.mutex.Unlock()
+	key := int64(0)
+	for schema.FindShardIndex(collection.GetCollection().GetShards(), encodeKey(key)) != 0 {
+		key++
+	}
+	rows, err := r.Query(ctx, collection, makeKeyLookup(t, key))
+	require.NoError(t, err)
+	require.Equal(t, 1, rows.Len())
 }
 
 func TestBacklogOfANodeLowersTheLimit(t *testing.T) {

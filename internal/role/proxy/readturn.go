@@ -22,9 +22,28 @@ func (r *read) enterQueue() (isWaiting bool, err error) {
 		r.ticket.exceedsShare = r.admittedRoute.readWeight.Load() > r.reader.inFlight.Capacity/2 ||
 			r.connection != nil && r.connection.IsConnectionNearlyFull()
 	}
-	r.ticket.waiter = r
+	return r.addTicket(r, isRetry)
+}
+
+// reenterQueue returns when a read that was parked has a turn again. Its arrival has been counted, so it is a retry: the
+// backlog of an outage is no surge, and new reads overtake its excess.
+func (r *read) reenterQueue(ctx context.Context, wake chan struct{}) error {
+	isWaiting, err := r.addTicket(channelWaiter(wake), true)
+	if isWaiting {
+		err = r.waitForTurn(ctx, wake)
+	}
+	return err
+}
+
+// channelWaiter wakes a read that has a goroutine, also if it began as an inline search.
+type channelWaiter chan struct{}
+
+func (w channelWaiter) notifyWaitEnd() { syncutil.Notify(w) }
+
+func (r *read) addTicket(waiter ticketWaiter, isRetry bool) (isWaiting bool, err error) {
+	r.ticket.waiter = waiter
 	r.isInQueue = true
-	isWaiting, err = queue.addRead(&r.ticket, isRetry, readClock(), r.deadline)
+	isWaiting, err = r.getQueue().addRead(&r.ticket, isRetry, readClock(), r.deadline)
 	if err != nil {
 		r.isInQueue = false
 		r.reader.refusedReads.addHash(r.hashRequest())
@@ -53,11 +72,11 @@ func (r *read) notifyWaitEnd() {
 	}
 }
 
-func (r *read) waitForTurn(ctx context.Context) error {
+func (r *read) waitForTurn(ctx context.Context, wake <-chan struct{}) error {
 	r.timer.Reset(r.deadline - readClock())
 	defer r.timer.Stop()
 	select {
-	case <-r.wake:
+	case <-wake:
 		return r.acceptTurn(r.ticket.state)
 	case <-r.timer.C:
 		return r.acceptTurn(ticketExpired)
