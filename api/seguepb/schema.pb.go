@@ -219,6 +219,8 @@ const (
 	Tokenizer_TOKENIZER_STANDARD Tokenizer = 0
 	// A token is a run of characters other than ASCII white space.
 	Tokenizer_TOKENIZER_WHITESPACE Tokenizer = 1
+	// STANDARD, but combining marks and joiners continue a token. It is never stored: see text.ReviseAnalyzers.
+	Tokenizer_TOKENIZER_WORDS Tokenizer = 2
 )
 
 // Enum value maps for Tokenizer.
@@ -226,10 +228,12 @@ var (
 	Tokenizer_name = map[int32]string{
 		0: "TOKENIZER_STANDARD",
 		1: "TOKENIZER_WHITESPACE",
+		2: "TOKENIZER_WORDS",
 	}
 	Tokenizer_value = map[string]int32{
 		"TOKENIZER_STANDARD":   0,
 		"TOKENIZER_WHITESPACE": 1,
+		"TOKENIZER_WORDS":      2,
 	}
 )
 
@@ -1183,10 +1187,11 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\vHiddenField\x12\x15\n" +
 	"\x11HIDDEN_FIELD_NONE\x10\x00\x12\x1a\n" +
 	"\x16HIDDEN_FIELD_PARTITION\x10\x01\x12\x1b\n" +
-	"\x17HIDDEN_FIELD_WRITE_TIME\x10\x02*=\n" +
+	"\x17HIDDEN_FIELD_WRITE_TIME\x10\x02*R\n" +
 	"\tTokenizer\x12\x16\n" +
 	"\x12TOKENIZER_STANDARD\x10\x00\x12\x18\n" +
-	"\x14TOKENIZER_WHITESPACE\x10\x01*\xbd\x01\n" +
+	"\x14TOKENIZER_WHITESPACE\x10\x01\x12\x13\n" +
+	"\x0fTOKENIZER_WORDS\x10\x02*\xbd\x01\n" +
 	"\x0fTokenFilterType\x12\x1f\n" +
 	"\x1bTOKEN_FILTER_TYPE_LOWERCASE\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_FILTER_TYPE_STOP\x10\x01\x12%\n" +
