@@ -698,6 +698,7 @@ type TaskResult struct {
 	InputRowCount   uint64               `protobuf:"varint,5,opt,name=input_row_count,json=inputRowCount,proto3" json:"input_row_count,omitempty"`
 	DroppedRowCount uint64               `protobuf:"varint,6,opt,name=dropped_row_count,json=droppedRowCount,proto3" json:"dropped_row_count,omitempty"`
 	Comparison      *RehearsalComparison `protobuf:"bytes,30,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	Durations       *TaskDurations       `protobuf:"bytes,7,opt,name=durations,proto3" json:"durations,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -781,6 +782,91 @@ func (x *TaskResult) GetComparison() *RehearsalComparison {
 	return nil
 }
 
+func (x *TaskResult) GetDurations() *TaskDurations {
+	if x != nil {
+		return x.Durations
+	}
+	return nil
+}
+
+// TaskDurations has the wall time during which a task had at least one operation of each kind in progress.
+// The kinds overlap, and download_us and upload_us include budget_wait_us.
+type TaskDurations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DownloadUs    uint64                 `protobuf:"varint,1,opt,name=download_us,json=downloadUs,proto3" json:"download_us,omitempty"`
+	ThreadWaitUs  uint64                 `protobuf:"varint,2,opt,name=thread_wait_us,json=threadWaitUs,proto3" json:"thread_wait_us,omitempty"`
+	ComputeUs     uint64                 `protobuf:"varint,3,opt,name=compute_us,json=computeUs,proto3" json:"compute_us,omitempty"`
+	UploadUs      uint64                 `protobuf:"varint,4,opt,name=upload_us,json=uploadUs,proto3" json:"upload_us,omitempty"`
+	BudgetWaitUs  uint64                 `protobuf:"varint,5,opt,name=budget_wait_us,json=budgetWaitUs,proto3" json:"budget_wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskDurations) Reset() {
+	*x = TaskDurations{}
+	mi := &file_seguepb_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskDurations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskDurations) ProtoMessage() {}
+
+func (x *TaskDurations) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskDurations.ProtoReflect.Descriptor instead.
+func (*TaskDurations) Descriptor() ([]byte, []int) {
+	return file_seguepb_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TaskDurations) GetDownloadUs() uint64 {
+	if x != nil {
+		return x.DownloadUs
+	}
+	return 0
+}
+
+func (x *TaskDurations) GetThreadWaitUs() uint64 {
+	if x != nil {
+		return x.ThreadWaitUs
+	}
+	return 0
+}
+
+func (x *TaskDurations) GetComputeUs() uint64 {
+	if x != nil {
+		return x.ComputeUs
+	}
+	return 0
+}
+
+func (x *TaskDurations) GetUploadUs() uint64 {
+	if x != nil {
+		return x.UploadUs
+	}
+	return 0
+}
+
+func (x *TaskDurations) GetBudgetWaitUs() uint64 {
+	if x != nil {
+		return x.BudgetWaitUs
+	}
+	return 0
+}
+
 var File_seguepb_worker_proto protoreflect.FileDescriptor
 
 const file_seguepb_worker_proto_rawDesc = "" +
@@ -836,7 +922,7 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"codebookId\x120\n" +
 	"\x14collection_row_count\x18\x03 \x01(\x04R\x12collectionRowCount\"6\n" +
 	"\bCopyTask\x12*\n" +
-	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\"\xeb\x02\n" +
+	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\"\x9f\x03\n" +
 	"\n" +
 	"TaskResult\x12*\n" +
 	"\bsegments\x18\x01 \x03(\v2\x0e.segue.SegmentR\bsegments\x12=\n" +
@@ -847,7 +933,16 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\x11dropped_row_count\x18\x06 \x01(\x04R\x0fdroppedRowCount\x12:\n" +
 	"\n" +
 	"comparison\x18\x1e \x01(\v2\x1a.segue.RehearsalComparisonR\n" +
-	"comparison23\n" +
+	"comparison\x122\n" +
+	"\tdurations\x18\a \x01(\v2\x14.segue.TaskDurationsR\tdurations\"\xb8\x01\n" +
+	"\rTaskDurations\x12\x1f\n" +
+	"\vdownload_us\x18\x01 \x01(\x04R\n" +
+	"downloadUs\x12$\n" +
+	"\x0ethread_wait_us\x18\x02 \x01(\x04R\fthreadWaitUs\x12\x1d\n" +
+	"\n" +
+	"compute_us\x18\x03 \x01(\x04R\tcomputeUs\x12\x1b\n" +
+	"\tupload_us\x18\x04 \x01(\x04R\buploadUs\x12$\n" +
+	"\x0ebudget_wait_us\x18\x05 \x01(\x04R\fbudgetWaitUs23\n" +
 	"\x06Worker\x12)\n" +
 	"\aRunTask\x12\v.segue.Task\x1a\x11.segue.TaskResultB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
@@ -863,7 +958,7 @@ func file_seguepb_worker_proto_rawDescGZIP() []byte {
 	return file_seguepb_worker_proto_rawDescData
 }
 
-var file_seguepb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_seguepb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_seguepb_worker_proto_goTypes = []any{
 	(*Task)(nil),                 // 0: segue.Task
 	(*RehearsalTask)(nil),        // 1: segue.RehearsalTask
@@ -875,18 +970,19 @@ var file_seguepb_worker_proto_goTypes = []any{
 	(*TrainTask)(nil),            // 7: segue.TrainTask
 	(*CopyTask)(nil),             // 8: segue.CopyTask
 	(*TaskResult)(nil),           // 9: segue.TaskResult
-	(*CollectionRecord)(nil),     // 10: segue.CollectionRecord
-	(*Shard)(nil),                // 11: segue.Shard
-	(*ShardContents)(nil),        // 12: segue.ShardContents
-	(*FileReference)(nil),        // 13: segue.FileReference
-	(*Segment)(nil),              // 14: segue.Segment
-	(*TombstoneFile)(nil),        // 15: segue.TombstoneFile
-	(*CodebookReference)(nil),    // 16: segue.CodebookReference
+	(*TaskDurations)(nil),        // 10: segue.TaskDurations
+	(*CollectionRecord)(nil),     // 11: segue.CollectionRecord
+	(*Shard)(nil),                // 12: segue.Shard
+	(*ShardContents)(nil),        // 13: segue.ShardContents
+	(*FileReference)(nil),        // 14: segue.FileReference
+	(*Segment)(nil),              // 15: segue.Segment
+	(*TombstoneFile)(nil),        // 16: segue.TombstoneFile
+	(*CodebookReference)(nil),    // 17: segue.CodebookReference
 }
 var file_seguepb_worker_proto_depIdxs = []int32{
-	10, // 0: segue.Task.collection:type_name -> segue.CollectionRecord
-	11, // 1: segue.Task.shard:type_name -> segue.Shard
-	12, // 2: segue.Task.inputs:type_name -> segue.ShardContents
+	11, // 0: segue.Task.collection:type_name -> segue.CollectionRecord
+	12, // 1: segue.Task.shard:type_name -> segue.Shard
+	13, // 2: segue.Task.inputs:type_name -> segue.ShardContents
 	1,  // 3: segue.Task.rehearsal:type_name -> segue.RehearsalTask
 	3,  // 4: segue.Task.flush:type_name -> segue.FlushTask
 	4,  // 5: segue.Task.rewrite:type_name -> segue.RewriteTask
@@ -894,19 +990,20 @@ var file_seguepb_worker_proto_depIdxs = []int32{
 	7,  // 7: segue.Task.train:type_name -> segue.TrainTask
 	8,  // 8: segue.Task.copy:type_name -> segue.CopyTask
 	6,  // 9: segue.Task.derive_tombstones:type_name -> segue.DeriveTombstonesTask
-	13, // 10: segue.CopyTask.files:type_name -> segue.FileReference
-	14, // 11: segue.TaskResult.segments:type_name -> segue.Segment
-	15, // 12: segue.TaskResult.tombstone_files:type_name -> segue.TombstoneFile
-	16, // 13: segue.TaskResult.codebook:type_name -> segue.CodebookReference
-	13, // 14: segue.TaskResult.copies:type_name -> segue.FileReference
+	14, // 10: segue.CopyTask.files:type_name -> segue.FileReference
+	15, // 11: segue.TaskResult.segments:type_name -> segue.Segment
+	16, // 12: segue.TaskResult.tombstone_files:type_name -> segue.TombstoneFile
+	17, // 13: segue.TaskResult.codebook:type_name -> segue.CodebookReference
+	14, // 14: segue.TaskResult.copies:type_name -> segue.FileReference
 	2,  // 15: segue.TaskResult.comparison:type_name -> segue.RehearsalComparison
-	0,  // 16: segue.Worker.RunTask:input_type -> segue.Task
-	9,  // 17: segue.Worker.RunTask:output_type -> segue.TaskResult
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 16: segue.TaskResult.durations:type_name -> segue.TaskDurations
+	0,  // 17: segue.Worker.RunTask:input_type -> segue.Task
+	9,  // 18: segue.Worker.RunTask:output_type -> segue.TaskResult
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_worker_proto_init() }
@@ -929,7 +1026,7 @@ func file_seguepb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_worker_proto_rawDesc), len(file_seguepb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -193,14 +194,18 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 		task.Operation = &seguepb.Task_MergeTombstones{MergeTombstones: planned.MergeTombstones}
 	}
 	startTime := time.Now()
+	var resultTime, prefetchTime time.Time
+	var durations *seguepb.TaskDurations
 	attempt := &jobs.Attempt{
 		Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard,
 		ReplacesOldFiles: planned.ReplacesOldFiles,
 	}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
+		resultTime, durations = time.Now(), result.GetDurations()
 		if err := m.runner.PrefetchResult(ctx, task, result); err != nil {
 			return err
 		}
+		prefetchTime = time.Now()
 		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			return compaction.CommitTask(manifest, planned, result, task.GetAttemptId())
 		})
@@ -225,6 +230,14 @@ func (m *Manager) startCompactionLocked(shard *shardState, worker *seguepb.NodeR
 				worker.GetId(),
 				"duration",
 				time.Since(startTime),
+				slog.Int64("worker_ms", resultTime.Sub(startTime).Milliseconds()),
+				slog.Uint64("download_ms", durations.GetDownloadUs()/1000),
+				slog.Uint64("thread_wait_ms", durations.GetThreadWaitUs()/1000),
+				slog.Uint64("compute_ms", durations.GetComputeUs()/1000),
+				slog.Uint64("upload_ms", durations.GetUploadUs()/1000),
+				slog.Uint64("budget_wait_ms", durations.GetBudgetWaitUs()/1000),
+				slog.Int64("prefetch_ms", prefetchTime.Sub(resultTime).Milliseconds()),
+				slog.Int64("commit_ms", time.Since(prefetchTime).Milliseconds()),
 			)
 		} else if !jobs.IsTransient(err) {
 			for _, inputID := range listSuspectInputs(planned, err) {

@@ -121,6 +121,7 @@ func (a *attempt) isInShard(key []byte) bool {
 
 // mapInput returns a verified input file, which is valid until releaseInputs.
 func (a *attempt) mapInput(ctx context.Context, reference *seguepb.FileReference) (*filecache.File, error) {
+	defer a.threads.timers.download.startOperation()()
 	file, err := a.files.Open(ctx, reference, a.pacer)
 	if err != nil {
 		return nil, err
@@ -218,6 +219,7 @@ func (a *attempt) newOutput(suffix string, kind format.Kind, version format.Vers
 
 // uploadOutputs returns nil only if the bucket holds exactly the data of each output.
 func (a *attempt) uploadOutputs(ctx context.Context, outputs ...output) error {
+	defer a.threads.timers.upload.startOperation()()
 	return runConcurrently(ctx, len(outputs), 2*transferConcurrency, func(ctx context.Context, index int) error {
 		key := outputs[index].reference.GetKey()
 		if err := objstore.Create(ctx, a.env.Store, key, outputs[index].data, a.pacer); err != nil {

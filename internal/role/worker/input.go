@@ -24,6 +24,7 @@ type remoteObject struct {
 func (r remoteObject) Size() int { return int(r.reference.GetSizeBytes()) }
 
 func (r remoteObject) ReadRange(offset, length int) ([]byte, error) {
+	defer r.attempt.threads.timers.download.startOperation()()
 	if err := r.attempt.acquireBudget(r.ctx, length); err != nil {
 		return nil, err
 	}

@@ -198,7 +198,12 @@ func TestTrainingReadsOnlyItsSample(t *testing.T) {
 			}
 		}
 		f.transfers.byteCount.Store(0)
-		current := attempt{worker: f.worker, task: f.template, schema: f.getSchema()}
+		current := attempt{
+			worker:  f.worker,
+			task:    f.template,
+			schema:  f.getSchema(),
+			threads: f.worker.background.threads,
+		}
 		reads, readRows, err := current.openSample(
 			t.Context(),
 			schema.FindField(f.getSchema(), embeddingFieldID),

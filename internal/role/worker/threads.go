@@ -14,26 +14,29 @@ type threadPool struct {
 	slots         chan struct{}
 	niceIncrement int
 	// files are those that the jobs may read.
-	files []*filecache.Group
+	files  []*filecache.Group
+	timers *taskTimers
 }
 
 func newThreadPool(threadCount, niceIncrement int) *threadPool {
-	return &threadPool{slots: make(chan struct{}, threadCount), niceIncrement: niceIncrement}
+	return &threadPool{slots: make(chan struct{}, threadCount), niceIncrement: niceIncrement, timers: &taskTimers{}}
 }
 
-// guardFiles returns a pool with the same threads, whose jobs fail if one of files is damaged.
+// guardFiles returns a pool with the same threads, whose jobs fail if one of files is damaged. It has its own timers.
 func (p *threadPool) guardFiles(files *filecache.Group) *threadPool {
-	return &threadPool{p.slots, p.niceIncrement, []*filecache.Group{files}}
+	return &threadPool{p.slots, p.niceIncrement, []*filecache.Group{files}, &taskTimers{}}
 }
 
 // runJob returns job's error. Once job has started, runJob waits for it even if ctx ends, because job
 // may read mapped files that the caller then closes.
 func (p *threadPool) runJob(ctx context.Context, job func() error) error {
+	endWait := p.timers.threadWait.startOperation()
 	select {
 	case p.slots <- struct{}{}:
 		defer func() { <-p.slots }()
 	case <-ctx.Done():
 	}
+	endWait()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -42,6 +45,7 @@ func (p *threadPool) runJob(ctx context.Context, job func() error) error {
 
 // runWithoutSlot runs job at the pool's priority. Unlike other jobs, it may wait for the pool.
 func (p *threadPool) runWithoutSlot(job func() error) error {
+	defer p.timers.compute.startOperation()()
 	result := make(chan error, 1)
 	go runAtLowerPriority(p.niceIncrement, func() { result <- filecache.RunGuarded(job, p.files...) })
 	return <-result
