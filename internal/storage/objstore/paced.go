@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	pacingBytes = 1 << 20
+	// pacingBytes is the size of a download's part. Each request is a round trip to the leader, and waits in one
+	// queue with those of the downloads.
+	pacingBytes = 4 << 20
 	// S3 fails a PUT with RequestTimeout after about 20 s without a byte, and the retry would restart at
 	// byte 0. So a body that waits for its pacer sends keepaliveBytes of the requested bytes in each
 	// keepaliveInterval. keepaliveBytes exceeds the write buffer of net/http.
