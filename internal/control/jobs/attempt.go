@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -67,8 +65,7 @@ func (r *Runner) StartAttemptLocked(
 		r.attempts[collection.ID] = map[string]*Attempt{}
 	}
 	r.attempts[collection.ID][task.AttemptId] = attempt
-	slot := taskSlot{slotKey{worker.GetId(), task.GetFlush() != nil}, attempt.ReplacesOldFiles}
-	r.Pool.acquireSlot(slot)
+	slot := r.Pool.acquireSlot(worker, task, attempt.ReplacesOldFiles)
 	r.StartJob(func() error {
 		defer cancel(nil)
 		result, err := r.callWorker(ctx, slot, worker, task)
@@ -114,14 +111,15 @@ func (r *Runner) StartAttemptLocked(
 // know the task, so the caller must keep it away from the outputs.
 func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.TaskResult, error) {
 	var worker *seguepb.NodeRegistration
-	isFlush, capability := task.GetFlush() != nil, node.CapabilityCompact
-	if isFlush {
+	var slot taskSlot
+	capability := node.CapabilityCompact
+	if task.GetFlush() != nil {
 		capability = node.CapabilityFlush
 	}
 	err := r.cluster.WaitUntil(ctx, func() (bool, error) {
 		worker = r.Pool.SelectWorker(WorkerRequest{Capability: capability, Inputs: task.GetInputs()})
 		if worker != nil {
-			r.Pool.acquireSlot(taskSlot{slotKey: slotKey{worker.GetId(), isFlush}})
+			slot = r.Pool.acquireSlot(worker, task, false)
 			task.AttemptId, task.WriteGeneration = catalog.NewAttemptID(r.cluster.Mirror.Epoch()), r.Pool.Generation
 		}
 		return worker != nil, nil
@@ -129,7 +127,7 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.callWorker(ctx, taskSlot{slotKey: slotKey{worker.GetId(), isFlush}}, worker, task)
+	result, err := r.callWorker(ctx, slot, worker, task)
 	if err != nil && !IsTransient(err) {
 		r.cluster.Mutex.Lock()
 		defer r.cluster.Mutex.Unlock()
@@ -158,7 +156,7 @@ func (r *Runner) callWorker(
 		r.cluster.RequestStep()
 	}()
 	timeout := taskTimeout
-	if slot.isFlush {
+	if slot.class == flushSlots {
 		timeout = flushTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -234,58 +232,4 @@ func (r *Runner) CommitResult(
 		segment.CreatedUnixMs = time.Now().UnixMilli()
 	}
 	return r.cluster.UpdateManifest(ctx, task.GetCollection().GetId(), task.GetShard().GetId(), apply)
-}
-
-// PrefetchResult loads a task's outputs into the caches of the shard's replicas under the budget, so
-// that loading the next manifest downloads nothing. A replica that fails or is lost loads them later.
-// It returns an error, and the result must not be committed, if a replica finds an output damaged or absent, and
-// no other one has verified them all. Otherwise the fault is that replica's own, such as a corrupting disk.
-func (r *Runner) PrefetchResult(ctx context.Context, task *seguepb.Task, result *seguepb.TaskResult) error {
-	request := &seguepb.PrefetchRequest{
-		Files: catalog.ListFiles(
-			&seguepb.ShardContents{Segments: result.GetSegments(), TombstoneFiles: result.GetTombstoneFiles()},
-		),
-		Conversion: task.GetConversion(),
-	}
-	replicas := r.cluster.Host.ListReplicas(task.GetCollection().GetId(), task.GetShard().GetId())
-	r.cluster.Mutex.Lock()
-	var targets []state.Node
-	for _, replica := range replicas {
-		targets = append(targets, r.Pool.Nodes[replica.NodeID])
-	}
-	targets = slices.DeleteFunc(
-		targets,
-		func(target state.Node) bool { return len(request.Files) == 0 || !r.Pool.isResponsive(target) },
-	)
-	r.cluster.Mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
-	defer cancel()
-	callErrors := make([]error, len(targets))
-	var running sync.WaitGroup
-	for index, target := range targets {
-		running.Go(func() { callErrors[index] = r.callPrefetch(ctx, target.Registration, request) })
-	}
-	running.Wait()
-	isVerified := slices.Contains(callErrors, nil)
-	for index, err := range callErrors {
-		switch nodeID := targets[index].Registration.GetId(); {
-		case err == nil:
-		case status.Code(err) != codes.DataLoss:
-			r.cluster.Logger.Debug("prefetch failed", "node", nodeID, "attempt", task.GetAttemptId(), "error", err)
-		case isVerified:
-			r.cluster.Logger.Warn("a node has a damaged copy of an intact output", "node", nodeID, "error", err)
-		default:
-			return fmt.Errorf("node %s has found a damaged output: %w", nodeID, err)
-		}
-	}
-	return nil
-}
-
-func (r *Runner) callPrefetch(
-	ctx context.Context, target *seguepb.NodeRegistration, request *seguepb.PrefetchRequest,
-) error {
-	return r.callNode(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		_, err := seguepb.NewQueryClient(connection).Prefetch(ctx, request)
-		return err
-	})
 }

@@ -17,10 +17,12 @@ type ConnectFunc = func(address string) (grpc.ClientConnInterface, error)
 // Runner runs the jobs of one term.
 type Runner struct {
 	Budget *Budget
-	// The cluster's mutex guards Pool and attempts.
+	// The cluster's mutex guards Pool, attempts and prefetches.
 	Pool Pool
 	// attempts is indexed by collection ID and attempt ID.
 	attempts map[uint64]map[string]*Attempt
+	// prefetches has those that run.
+	prefetches map[*prefetch]bool
 
 	cluster *state.Cluster
 	connect ConnectFunc
@@ -30,11 +32,16 @@ type Runner struct {
 // NewRunner returns the runner for the term of cluster.
 func NewRunner(cluster *state.Cluster, connect ConnectFunc, disableThrottle bool) *Runner {
 	return &Runner{
-		Budget:   newBudget(cluster.Context.Done(), disableThrottle, cluster.Env.Logger.With("component", "throttle")),
-		Pool:     newPool(),
-		attempts: map[uint64]map[string]*Attempt{},
-		cluster:  cluster,
-		connect:  connect,
+		Budget: newBudget(
+			cluster.Context.Done(),
+			disableThrottle,
+			cluster.Env.Logger.With("component", "throttle"),
+		),
+		Pool:       newPool(),
+		attempts:   map[uint64]map[string]*Attempt{},
+		prefetches: map[*prefetch]bool{},
+		cluster:    cluster,
+		connect:    connect,
 	}
 }
 

@@ -303,8 +303,10 @@ func (c *testCluster) ListReplicas(collectionID uint64, shardID uint32) []state.
 	}
 	report := &seguepb.ReplicaReport{PinnedRevision: pin, Serving: isHeld, ServingRevision: pin}
 	replicas := []state.Replica{{NodeID: "query", Report: report}}
-	if c.nodes[corruptingNodeID] != nil {
-		replicas = append(replicas, state.Replica{NodeID: corruptingNodeID, Report: report})
+	for _, nodeID := range []string{corruptingNodeID, slowNodeID} {
+		if c.nodes[nodeID] != nil {
+			replicas = append(replicas, state.Replica{NodeID: nodeID, Report: report})
+		}
 	}
 	return replicas
 }

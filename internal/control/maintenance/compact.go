@@ -24,6 +24,8 @@ const (
 	urgentPressure = 2
 	// maxCandidatesPerShard bounds the tasks of a shard that one step considers.
 	maxCandidatesPerShard = 8
+	// maxPreferredRank bounds the conversions that a shard with a slow replica runs while other shards wait.
+	maxPreferredRank = 8
 	// Tasks that share the budget all finish late. So a task starts only while the inputs of its running
 	// peers total less than the budget transfers in admissionDuration. Its peers have its priority in the
 	// budget, and its size within a factor of peerSizeRatio, so that neither small nor large tasks starve.
@@ -39,6 +41,31 @@ type candidate struct {
 	task  *compaction.Task
 	// rank is the number of the shard's tasks that run or come first. It interleaves the shards.
 	rank int
+	// unclaimedOldBytes is the size of the shard's old files outside those tasks.
+	unclaimedOldBytes uint64
+}
+
+// getBacklogBytes orders conversions, so that all shards finish together. With an equal number of tasks for each
+// shard, the largest one, or that with the slowest replica, would convert its remainder alone.
+func (c candidate) getBacklogBytes() uint64 {
+	if c.task.Trigger != compaction.TriggerConversion || c.rank >= maxPreferredRank {
+		return 0
+	}
+	return c.unclaimedOldBytes
+}
+
+// hasUrgentShardLocked reports whether a shard has a task that must precede conversions.
+func (m *Manager) hasUrgentShardLocked() bool {
+	for _, collection := range m.collections {
+		for _, shard := range collection.shards {
+			isUrgent := func(task *compaction.Task) bool { return candidate{shard: shard, task: task}.getUrgency() > 0 }
+			if collection.IsIntact && shard.debt.Pressure >= urgentPressure &&
+				(slices.ContainsFunc(shard.running, isUrgent) || slices.ContainsFunc(shard.planned, isUrgent)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getUrgency orders candidates before their triggers do, because a trigger of higher priority can occupy every slot
@@ -87,10 +114,20 @@ func (s *shardState) listCandidates(maxCount int) (candidates []candidate) {
 			conversionIndex = index
 		}
 	}
+	unclaimedOldBytes := s.summary.OldBytes
+	claimInputs := func(task *compaction.Task) {
+		if task.ReplacesOldFiles {
+			unclaimedOldBytes -= min(task.InputBytes, unclaimedOldBytes)
+		}
+	}
+	for _, task := range s.running {
+		claimInputs(task)
+	}
 	for index, task := range s.planned {
 		if index < maxCount || index == conversionIndex {
-			candidates = append(candidates, candidate{s, task, len(s.running) + index})
+			candidates = append(candidates, candidate{s, task, len(s.running) + index, unclaimedOldBytes})
 		}
+		claimInputs(task)
 	}
 	return candidates
 }
@@ -110,7 +147,10 @@ func promoteConversions(candidates []candidate, count int) []candidate {
 }
 
 func (m *Manager) scheduleCompactionsLocked(now time.Time) {
-	slotCount, freeCount := m.runner.Pool.CountBackgroundSlots()
+	pool := &m.runner.Pool
+	pool.DisablesExtraSlots = m.hasUrgentShardLocked()
+	slotCount, freeBackgroundCount := pool.CountBackgroundSlots(false)
+	_, freeCount := pool.CountBackgroundSlots(true)
 	var candidates []candidate
 	running := runningSizes{}
 	for _, collection := range m.collections {
@@ -120,18 +160,23 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			}
 			isPlanCurrent := shard.options.training == (collection.training.running != nil) &&
 				shard.options.manual == shard.manual
-			if freeCount > 0 && collection.IsIntact && isPlanCurrent {
-				candidates = append(candidates, shard.listCandidates(min(freeCount, maxCandidatesPerShard))...)
+			usableCount := freeBackgroundCount
+			if shard.summary.OldBytes > 0 {
+				usableCount = freeCount
+			}
+			if usableCount > 0 && collection.IsIntact && isPlanCurrent {
+				candidates = append(candidates, shard.listCandidates(min(usableCount, maxCandidatesPerShard))...)
 			}
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
 		return cmp.Or(cmp.Compare(right.getUrgency(), left.getUrgency()),
-			cmp.Compare(left.task.Trigger, right.task.Trigger), cmp.Compare(left.rank, right.rank),
+			cmp.Compare(left.task.Trigger, right.task.Trigger),
+			cmp.Compare(right.getBacklogBytes(), left.getBacklogBytes()), cmp.Compare(left.rank, right.rank),
 			cmp.Compare(right.shard.debt.GetDeadRatio(), left.shard.debt.GetDeadRatio()))
 	})
 	reservedCount := (slotCount + conversionSlotDivisor - 1) / conversionSlotDivisor
-	candidates = promoteConversions(candidates, reservedCount-m.runner.Pool.CountConversionSlots())
+	candidates = promoteConversions(candidates, reservedCount-pool.CountConversionSlots())
 	conversionUsage, compactionUsage := m.runner.Budget.GetUsage(now)
 	for _, candidate := range candidates {
 		if freeCount <= 0 {
@@ -143,6 +188,8 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 				continue
 			}
 			usage = conversionUsage
+		} else if freeBackgroundCount <= 0 {
+			continue
 		}
 		unusedDuration := min(now.Sub(usage.WaitTime), now.Sub(m.compactionStartTime))
 		if !running.admitsTask(candidate.task, usage.BytesPerSecond, unusedDuration) {
@@ -155,9 +202,9 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 		}
 		var worker *seguepb.NodeRegistration
 		if candidate.task.Trigger == compaction.TriggerConversion {
-			worker = m.headroom.selectWorker(&m.runner.Pool, request, candidate)
+			worker = m.headroom.selectWorker(pool, request, candidate)
 		} else {
-			worker = m.headroom.selectMergeWorker(&m.runner.Pool, request, candidate, now)
+			worker = m.headroom.selectMergeWorker(pool, request, candidate, now)
 		}
 		if worker != nil {
 			if !feature.Set(worker.GetFeatures()).Contains(feature.PartitionedRuns) {
@@ -166,6 +213,7 @@ func (m *Manager) scheduleCompactionsLocked(now time.Time) {
 			m.startCompactionLocked(candidate.shard, worker, candidate.task)
 			running.addTask(candidate.task)
 			freeCount, m.compactionStartTime = freeCount-1, now
+			_, freeBackgroundCount = pool.CountBackgroundSlots(false)
 		}
 	}
 }

@@ -116,6 +116,7 @@ func (h *headroom) selectWorker(
 		return nil
 	}
 	workerBlockers := map[string]string{}
+	request.IsConversion = true
 	request.Accepts = func(nodeID string) bool {
 		return h.admitsDemand(nodeID, demands[nodeID].Add(workerDemand), workerBlockers)
 	}

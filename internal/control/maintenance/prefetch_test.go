@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -22,6 +23,9 @@ const corruptingNodeID = "corrupting-query"
 func (c *testCluster) checkPrefetchedFiles(ctx context.Context, nodeID string, request *seguepb.PrefetchRequest) error {
 	if nodeID == corruptingNodeID {
 		return status.Error(codes.DataLoss, "checksum mismatch")
+	}
+	if nodeID == slowNodeID && !syncutil.Sleep(ctx, slowPrefetchDuration) {
+		return ctx.Err()
 	}
 	for _, file := range request.GetFiles() {
 		if _, _, err := c.store.NewClient().Get(ctx, file.GetKey()); errors.Is(err, objstore.ErrNotFound) {

@@ -321,7 +321,7 @@ func (r *rehearsal) planTrial(shard *shardState) *compaction.Task {
 
 // startTrialsLocked follows a step, so ordinary tasks get the slots first. It reports whether a task may be left.
 func (r *rehearsal) startTrialsLocked(compares bool, now time.Time) (hasCandidate bool) {
-	_, freeCount := r.runner.Pool.CountBackgroundSlots()
+	_, freeCount := r.runner.Pool.CountBackgroundSlots(true)
 	usage, _ := r.runner.Budget.GetUsage(now)
 	running := runningSizes{}
 	for _, trial := range r.running {

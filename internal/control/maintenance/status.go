@@ -131,6 +131,7 @@ func (m *Manager) appendBlockersLocked(blockers []string) []string {
 			}
 		}
 	}
+	blockers = m.runner.AppendBlockersLocked(blockers)
 	blockers = m.conversion.backoff.AppendBlocker(blockers, "the completion of conversion")
 	blockers = m.trimFailures.AppendBlocker(blockers, "the trimming of the logs")
 	required := map[string]bool{}
