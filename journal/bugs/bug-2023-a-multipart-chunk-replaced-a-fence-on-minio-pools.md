@@ -10,7 +10,7 @@
 
 **Test.** `TestMultipartUploadsAreUnusedIfTheirConditionOverlooksAPut`, `TestProbeOfMultipartUploadsExpiresWithAnOutage`, `TestRunningNodeStopsWhenTheStoreBecomesUnsafe`; `TestKnownBugStoreThatChangesUnnoticedReplacesAFence`.
 
-**Cost.** One GET for each chunk of 16 MiB or more. 96 small PUTs per log node every 15 minutes, and after an outage. Writes stop on such a store.
+**Cost.** One GET for each chunk of 16 MiB or more. 96 small PUTs per log node every 5 minutes, and after an outage. 0.7.0 had 15 minutes, and had raised the test's bound from 6 to 16 minutes with it; an independent tester (a model) judged the earlier bound right, and both are restored. Writes stop on such a store.
 
 **The finder's script.** It required the cluster to keep serving on two pools, and so rejects this refusal. An independent tester (a model) of the fixes confirmed that, and wrote one that accepts a refusal and then runs `check`. It fails on 0.6.0 and passes now, in one run each.
 That tester also saw one log node still use multipart uploads about 150 s after MinIO had gained its second pool.

@@ -14,7 +14,7 @@ import (
 const (
 	// A running node tests the store after each outage, since a store restarts for a change of its layout.
 	minStoreTestInterval = 10 * time.Second
-	maxStoreTestInterval = 15 * time.Minute
+	maxStoreTestInterval = 5 * time.Minute
 	// testRoundCount is for a running node.
 	testRoundCount         = 4
 	confirmationRoundCount = 12

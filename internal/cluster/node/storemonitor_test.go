@@ -33,7 +33,7 @@ func TestRunningNodeStopsWhenTheStoreBecomesUnsafe(t *testing.T) {
 		faultCount, outageCount int64
 		// maxDelay is 0 if the node must continue.
 		maxDelay time.Duration
-	}{{1000, 1, 10 * time.Second}, {1000, 0, 16 * time.Minute}, {1, 1, 0}} {
+	}{{1000, 1, 10 * time.Second}, {1000, 0, 6 * time.Minute}, {1, 1, 0}} {
 		bubble.RunTest(t, func(t *testing.T) {
 			store, outageCount := &pooledStore{Store: objstore.NewMemory()}, atomic.Int64{}
 			monitor := storeMonitor{store, catalog.FormatUnsafeMarkerKey("")}
