@@ -26,6 +26,8 @@ type Keeper struct {
 	catalog    *catalog.Catalog
 	generation format.Generation
 	latest     atomic.Pointer[seguepb.ClusterRecord]
+	// hasComparedShadow is set once the record has had every commit of its shadow.
+	hasComparedShadow atomic.Bool
 	// commitSlot lets one writer swap armed for committed while the others wait.
 	commitSlot chan struct{}
 
@@ -53,10 +55,11 @@ func (k *Keeper) Subscribe(notify func()) {
 	k.subscribers = append(k.subscribers, notify)
 }
 
-// Observe records a stored cluster record, unless a later revision is known.
+// Observe records a stored cluster record, unless a later revision or a commit that it lacks is known.
 func (k *Keeper) Observe(cluster *seguepb.ClusterRecord) {
 	k.mutex.Lock()
-	if cluster.GetHeader().GetRevision() <= k.latest.Load().GetHeader().GetRevision() {
+	if known := k.GetCluster(); cluster.GetHeader().GetRevision() <= known.GetHeader().GetRevision() ||
+		lacksCommit(cluster, known) {
 		k.mutex.Unlock()
 		return
 	}
@@ -80,16 +83,23 @@ func (k *Keeper) Update(
 	mutate func(*seguepb.ClusterRecord) error,
 ) (*seguepb.ClusterRecord, error) {
 	var commits bool
+	// The record is read afterwards, so only a rollback makes it the earlier one.
+	known := k.GetCluster()
 	cluster, err := k.catalog.UpdateCluster(ctx, func(cluster *seguepb.ClusterRecord) error {
 		if cluster.GetGate() == nil {
 			return fmt.Errorf("%s: %w", catalog.ClusterKey, objstore.ErrNotFound)
 		}
-		if known := k.GetCluster(); known != nil && known.GetClusterId() != cluster.GetClusterId() {
+		if known != nil && known.GetClusterId() != cluster.GetClusterId() {
 			return fmt.Errorf("%w: it has cluster %s, and this process is in cluster %s",
 				ErrClusterReplaced, cluster.GetClusterId(), known.GetClusterId())
 		}
-		generation := cluster.GetGate().GetGeneration()
-		err := k.mutateUnlessCommitted(ctx, cluster, mutate)
+		generation, number := cluster.GetGate().GetGeneration(), cluster.GetGate().GetProposalNumber()
+		err := k.mutateUnlessCommitted(ctx, cluster, known, mutate)
+		if next := cluster.GetGate(); next.GetState() == Proposed && next.GetProposalNumber() == number+1 &&
+			next.GetGeneration() == generation {
+			// A rolled-back record would repeat the number of an earlier proposal or downgrade.
+			next.ProposalNumber = max(number, known.GetGate().GetProposalNumber()) + 1
+		}
 		commits = err == nil && cluster.GetGate().GetGeneration() > generation
 		return err
 	})
@@ -104,34 +114,30 @@ func (k *Keeper) Update(
 	return cluster, nil
 }
 
-// mutateUnlessCommitted is mutate. But if that would store a pending gate or cancel it, and a rollback of the record has
-// undone that gate's commit, it restores the commit first.
+// mutateUnlessCommitted is mutate. But if a rollback of the record has undone a commit, it restores the commit first.
+// The shadow shows that to the first call, and to one that would store a pending gate or cancel it.
 func (k *Keeper) mutateUnlessCommitted(
-	ctx context.Context, cluster *seguepb.ClusterRecord, mutate func(*seguepb.ClusterRecord) error,
+	ctx context.Context, cluster *seguepb.ClusterRecord, later *seguepb.ClusterRecord,
+	mutate func(*seguepb.ClusterRecord) error,
 ) error {
-	if !IsPending(cluster.GetGate()) {
-		return mutate(cluster)
-	}
 	original := proto.CloneOf(cluster)
-	hasCommit := func(record *seguepb.ClusterRecord) bool {
-		return record.GetClusterId() == original.GetClusterId() &&
-			record.GetGate().GetGeneration() >= original.GetGate().GetTargetGeneration() &&
-			record.GetGate().GetProposalNumber() >= original.GetGate().GetProposalNumber()
-	}
-	if err := mutate(cluster); err != nil || hasCommit(cluster) {
-		return err
-	}
-	later := k.GetCluster()
-	if !hasCommit(later) {
+	if !lacksCommit(original, later) {
+		mutateError := mutate(cluster)
+		keepsPendingGate := mutateError == nil && IsPending(original.GetGate()) &&
+			cluster.GetGate().GetGeneration() == original.GetGate().GetGeneration()
+		if !keepsPendingGate && k.hasComparedShadow.Load() {
+			return mutateError
+		}
 		var err error
-		if later, err = k.catalog.ReadClusterShadow(ctx); err != nil || !hasCommit(later) {
+		if later, err = k.catalog.ReadClusterShadow(ctx); err != nil {
 			return err
 		}
+		if !lacksCommit(original, later) {
+			k.hasComparedShadow.Store(true)
+			return mutateError
+		}
 	}
-	proto.Reset(cluster)
-	proto.Merge(cluster, original)
-	cluster.Gate = proto.CloneOf(later.GetGate())
-	cluster.Header.Revision = max(cluster.Header.GetRevision(), later.GetHeader().GetRevision())
+	restoreCommit(cluster, original, later)
 	if err := mutate(cluster); !errors.Is(err, catalog.ErrUnchanged) {
 		return err
 	}

@@ -91,6 +91,8 @@ func (a *Auditor) purgeInterruptedCreations(ctx context.Context) (result error) 
 
 // auditClusterRecord also updates the record's shadow.
 func (a *Auditor) auditClusterRecord(ctx context.Context) error {
+	// The check restores a lost commit, of which the shadow may be the last evidence. AuditCluster reports the rest.
+	_ = a.cluster.Env.Gate.Check(ctx)
 	damage, err := a.cluster.Env.Catalog.AuditCluster(ctx, a.cluster.Env.Gate.GetCluster())
 	if err != nil {
 		return err
