@@ -128,6 +128,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Keeping background work away from searches and the log](control/worker-scheduling.md)
 - [Zones, and the pace of recovery](control/zones.md)
 - [One cluster time, with gaps](control/cluster-time.md)
+- [IDs after the repair of an outdated record](control/outdated-record-ids.md)
 - [How a changed secret takes effect](control/token-rotation.md)
 - [Which catalog calls the history keeps](control/unchanged-calls.md)
 - [Backups under moving names and late requests](control/backup-faults.md)

@@ -62,10 +62,10 @@ INTERMITTENT_CASES = [
     ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
     ("BUG-2331", "slow_leader_host_ejects_healthy_nodes"),
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
-    ("BUG-3023", "repaired_record_reuses_field_and_partition_ids"),
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
 ]
 FIXED_CASES = [
+    "repaired_record_reuses_field_and_partition_ids",
     "standby_with_expired_certificate_takes_over",
     "proxy_with_expired_certificate_stays_ready",
     "clean_stop_does_not_store_log_end",

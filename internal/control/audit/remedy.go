@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,7 +48,7 @@ func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
 		remedies = append(remedies, r)
 	}
 	for _, damage := range a.cluster.Mirror.ListDamages(0) {
-		r := a.planRestoration(damage, cmp.Or[catalog.Record](damage.Copy, &seguepb.Directory{}))
+		r := a.planRestoration(damage, a.buildDirectoryReplacement(damage))
 		if damage.Copy == nil {
 			r.Remedy = "create an empty directory. Saves each collection that has its record and manifests, for " +
 				"seguectl collection undrop; loses the names of collections and snapshots, and the aliases, and moves " +
@@ -57,6 +58,17 @@ func (a *Auditor) planGlobalRemedies() (remedies []remedy) {
 		remedies = append(remedies, r)
 	}
 	return remedies
+}
+
+// buildDirectoryReplacement skips the database IDs that lost versions may have allocated. The bucket's objects show the
+// collection IDs.
+func (a *Auditor) buildDirectoryReplacement(damage catalog.Damage) *seguepb.Directory {
+	directory := proto.CloneOf(cmp.Or[catalog.Record](damage.Copy, &seguepb.Directory{})).(*seguepb.Directory)
+	losesVersions := damage.Copy == nil || damage.HasOutdatedCopy || damage.HasDiverged
+	if losesVersions && a.cluster.Env.Gate.GetWriteGeneration() >= catalog.DatabaseGeneration {
+		directory.LastDatabaseId = max(directory.GetLastDatabaseId(), uint64(time.Now().UnixMilli()))
+	}
+	return directory
 }
 
 func (a *Auditor) restoreClusterRecord(ctx context.Context) error {
@@ -81,9 +93,19 @@ func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Rec
 		r.LosesData = true
 	}
 	if damage.HasOutdatedCopy {
-		r.Remedy = "continue from the stored version; loses the later changes of names and settings. To keep them, " +
+		r.Remedy = "continue from the latest copy; loses the later changes of names and settings. To keep them, " +
 			"restore the record's last version instead"
 		r.LosesData = true
+	}
+	if damage.LacksSchemaChanges {
+		r.Remedy = "none: rows may have fields or partitions that every copy of the record lacks. Restore the record's " +
+			"last version from the bucket's version history, or the collection from a backup"
+		if damage.HasDiverged {
+			r.Remedy = "none: rows may have fields or partitions that only the stored version has. Stop the " +
+				"coordinators, copy it to its shadow, and start them"
+		}
+		r.LosesData = false
+		return r
 	}
 	r.apply = func(ctx context.Context) error { return a.cluster.Mirror.RestoreRecord(ctx, damage, replacement) }
 	return r

@@ -77,6 +77,11 @@ func ListDefinedFields(schema *seguepb.Schema) (fields []*seguepb.Field) {
 	return fields
 }
 
+// CountChanges returns a number that each change of schema increases. It is 0 before the first.
+func CountChanges(schema *seguepb.Schema) uint64 {
+	return schema.GetEpoch() + schema.GetLastPartitionId()
+}
+
 // ApplyChange leaves a record that has the change as it is. readingsMs is that of SetTTL, with the local clock first.
 func ApplyChange(record *seguepb.CollectionRecord, change *seguepb.SchemaChange, readingsMs ...int64) error {
 	nowMs := readingsMs[0]

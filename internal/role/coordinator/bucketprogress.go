@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -60,11 +59,7 @@ func (t *term) storeBucketProgress() error {
 	if err != nil {
 		return err
 	}
-	if data == nil {
-		// etcd may have come back empty.
-		t.storedCollectionRevisions = nil
-	}
-	if err := t.storeCollectionRevisions(); err != nil {
+	if err := t.collectionProgress.storeChanges(t.ctx, data == nil); err != nil {
 		return err
 	}
 	progress := t.scheduler.getBucketProgress()
@@ -77,28 +72,6 @@ func (t *term) storeBucketProgress() error {
 		return err
 	}
 	return t.registry.PutValue(t.ctx, node.BucketProgressValue, data)
-}
-
-// storeCollectionRevisions stores node.CollectionProgressValue if it has changed. After a failure it stores it again.
-func (t *term) storeCollectionRevisions() error {
-	revisions := map[uint64]uint64{}
-	for _, collectionID := range t.mirror.GetDirectory().GetCollections() {
-		if revision := t.mirror.GetMinRevision(collectionID); revision != 0 {
-			revisions[collectionID] = revision
-		}
-	}
-	if t.storedCollectionRevisions != nil && maps.Equal(revisions, t.storedCollectionRevisions) {
-		return nil
-	}
-	t.storedCollectionRevisions = nil
-	data, err := proto.Marshal(&seguepb.BucketProgress{CollectionRevisions: revisions})
-	if err == nil {
-		err = t.registry.PutValue(t.ctx, node.CollectionProgressValue, data)
-	}
-	if err == nil {
-		t.storedCollectionRevisions = revisions
-	}
-	return err
 }
 
 // getBucketProgress returns the reported ends of the logs.

@@ -35,7 +35,7 @@ func (e *catalogEditor) changeDatabase(ctx context.Context, request *seguepb.Cha
 		return 0, newInvalidError("the database name is %.255q, expected an identifier other than %q",
 			name, catalog.DefaultDatabase)
 	}
-	if err := e.requireGeneration(ctx, 3, "a database"); err != nil {
+	if err := e.requireGeneration(ctx, catalog.DatabaseGeneration, "a database"); err != nil {
 		return 0, err
 	}
 	// Calls on this name are ordered like those on a collection, none of which can have it.

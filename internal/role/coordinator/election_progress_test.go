@@ -32,7 +32,9 @@ func (c *testCluster) electAfterFault(fault func()) *catalog.Mirror {
 	}
 	time.Sleep(5 * time.Second)
 	fault()
-	c.startNode(node.CapabilityCoordinate+"-0", 1, node.CapabilityCoordinate)
+	cluster, err := catalog.New(c.store).ReadCluster(c.ctx)
+	require.NoError(c, err)
+	c.startNode(node.CapabilityCoordinate+"-0", cluster.GetGate().GetGeneration(), node.CapabilityCoordinate)
 	time.Sleep(10 * time.Second)
 	return c.getTerm().mirror
 }

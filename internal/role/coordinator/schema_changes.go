@@ -37,15 +37,13 @@ func listCurrentNames(directory *seguepb.Directory, collectionID uint64) []strin
 	)
 }
 
-// listSchemaEpochs returns what Directory.schema_epochs should be. A damaged record keeps its entry.
+// listSchemaEpochs returns what Directory.schema_epochs should be. No entry decreases, so that it reveals an
+// outdated record.
 func (e *catalogEditor) listSchemaEpochs() map[uint64]uint64 {
 	directory, epochs := e.mirror.GetDirectory(), map[uint64]uint64{}
 	for _, collectionID := range directory.GetCollections() {
 		epoch := directory.GetSchemaEpochs()[collectionID]
-		if record := e.mirror.GetCollection(collectionID); record != nil {
-			epoch = record.GetSchema().GetEpoch()
-		}
-		if epoch > 0 {
+		if epoch = max(epoch, e.mirror.GetCollection(collectionID).GetSchema().GetEpoch()); epoch > 0 {
 			epochs[collectionID] = epoch
 		}
 	}

@@ -49,9 +49,8 @@ type term struct {
 	editor      *catalogEditor
 	leaderClock leaderClock
 	// gateHints asks for an early read of the cluster record.
-	gateHints chan struct{}
-	// storedCollectionRevisions is nil unless etcd is known to have them. Only recordBucketProgress uses it.
-	storedCollectionRevisions map[uint64]uint64
+	gateHints          chan struct{}
+	collectionProgress *collectionProgress
 }
 
 // startTerm acquires an epoch, stores it in every record, and starts the term's loops.
@@ -90,7 +89,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	loadContext, cancelLoad := context.WithTimeout(ctx, mirrorLoadTimeout)
 	defer cancelLoad()
 	mirror, err := catalog.LoadMirrorWithMinRevisions(
-		loadContext, c.catalog, cluster.GetHeader().GetEpoch(), progress.GetCollectionRevisions())
+		loadContext, c.catalog, cluster.GetHeader().GetEpoch(), newMinRevisions(c.registry, progress))
 	if err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
@@ -110,7 +109,8 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.upgrader = &upgrader{keeper: c.keeper, scheduler: t.scheduler, listRegistrations: c.registry.ListNodes}
 	t.editor = newCatalogEditor(mirror, t.scheduler, c.runLogBarrier)
-	t.editor.keeper = c.keeper
+	t.collectionProgress = newCollectionProgress(c.registry, mirror, progress)
+	t.editor.keeper, t.editor.storeSchemaChange = c.keeper, t.collectionProgress.storeSchemaChange
 	t.editor.expiry.clock, t.editor.expiry.hasUnsynchronizedProxy = c.clock, t.hasUnsynchronizedProxy
 	mirror.SetLossMarkListener(t.editor.tryConfirmLossMarks)
 	t.ctx, t.end = context.WithCancelCause(ctx)

@@ -20,16 +20,17 @@ import (
 // LoadMirror claims the directory, and the record and listed manifests of each collection, dropped ones included.
 // A damaged record does not make it fail.
 func LoadMirror(ctx context.Context, catalog *Catalog, epoch uint64) (*Mirror, error) {
-	return LoadMirrorWithMinRevisions(ctx, catalog, epoch, nil)
+	return LoadMirrorWithMinRevisions(ctx, catalog, epoch, MinRevisions{})
 }
 
-// LoadMirrorWithMinRevisions is LoadMirror that reports a record below its entry in minRevisions as damaged. The key
-// is a collection's ID, or 0 for the directory.
+// LoadMirrorWithMinRevisions is LoadMirror that reports a record below its entry in minRevisions as damaged.
 func LoadMirrorWithMinRevisions(
-	ctx context.Context, catalog *Catalog, epoch uint64, minRevisions map[uint64]uint64,
+	ctx context.Context, catalog *Catalog, epoch uint64, minRevisions MinRevisions,
 ) (*Mirror, error) {
 	m := newEmptyMirror(catalog, epoch)
-	m.minRevisions = maps.Clone(minRevisions)
+	m.minRevisions = MinRevisions{
+		maps.Clone(minRevisions.Revisions), maps.Clone(minRevisions.SchemaChangeCounts), minRevisions.ReadCopy,
+	}
 	err := m.claim(ctx, directoryLocation, true, func(directory Record) error {
 		// A rollback of the cluster record can give two coordinators the same epoch.
 		if directory.GetHeader().GetEpoch() == epoch {
@@ -153,8 +154,8 @@ func (m *Mirror) claim(ctx context.Context, at location, isRequired bool, storeE
 		(at.kind != format.KindManifest || m.hasOtherBlockingDamage(at)) {
 		damage = m.checkEarlierEpoch(entry, stored.record, damage)
 	}
-	if damage == nil {
-		damage = m.checkMinRevision(at, stored.record)
+	if damage, err = m.checkMinRevision(ctx, at, stored.record, damage); err != nil {
+		return err
 	}
 	if damage != nil {
 		return m.reportRecordDamage(ctx, entry, stored.etag, damage)

@@ -50,8 +50,10 @@ type Damage struct {
 	Copy Record
 	// HasDiverged is set if the stored record is intact and has changes that Copy lacks.
 	HasDiverged bool
-	// HasOutdatedCopy is set if Copy is the stored record, and no object has its later version.
+	// HasOutdatedCopy is set if a version after Copy is lost.
 	HasOutdatedCopy bool
+	// LacksSchemaChanges is set if rows may have fields or partitions that Copy lacks, whose IDs it would allocate again.
+	LacksSchemaChanges bool
 	// ShardID is set for a manifest, and the next two fields for a snapshot, as far as they are known.
 	ShardID                  uint32
 	SnapshotID, SnapshotName string
@@ -215,9 +217,10 @@ func (m *Mirror) RestoreRecord(ctx context.Context, damage Damage, replacement R
 	}
 	_, err = m.swap(ctx, damage.at, entry, *entry.stored.Load(), func(record Record) error {
 		err := replaceContent(replacement)(record)
-		if header := record.GetHeader(); damage.HasOutdatedCopy {
+		if header := record.GetHeader(); damage.HasOutdatedCopy || damage.HasDiverged {
 			// An earlier repair can have taken the minimum revision from a clock that was ahead.
-			header.Revision = max(header.Revision, m.minRevisions[damage.at.collectionID])
+			header.Revision = max(header.Revision, m.minRevisions.Revisions[damage.at.collectionID])
+			supersedeRemovals(record)
 		}
 		return err
 	})

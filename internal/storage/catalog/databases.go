@@ -21,6 +21,8 @@ const (
 	DefaultDatabase = "default"
 	// DefaultDatabaseID precedes the IDs of the other databases.
 	DefaultDatabaseID = 1
+	// DatabaseGeneration is the first generation with other databases.
+	DatabaseGeneration = 3
 	// MaxCollectionsProperty is the property of a database that limits its collection count.
 	MaxCollectionsProperty = "database.max.collections"
 )

@@ -36,9 +36,8 @@ type Mirror struct {
 	restorationSlot *semaphore.Weighted
 	// isReconciled is set when ReconcileDirectory has succeeded.
 	isReconciled atomic.Bool
-	// minRevisions has, by collection ID, the revisions that an earlier leader has seen and the bucket has lacked at the
-	// load. It does not change afterwards.
-	minRevisions map[uint64]uint64
+	// minRevisions has the entries of the records that were damaged at the load. It does not change afterwards.
+	minRevisions MinRevisions
 
 	mutex sync.RWMutex
 	// entries is indexed by collection ID, with the directory at 0.
