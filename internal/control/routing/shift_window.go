@@ -19,6 +19,8 @@ const (
 	minShiftedShare = 0.05
 	// An overload beyond severeMissedShare needs no second window.
 	severeMissedShare = 0.5
+	// minConclusiveCallCount is the fewest calls whose missed share can show a margin.
+	minConclusiveCallCount = 100
 )
 
 // ReplicaLoad sums what proxies have measured of the remaining replicas of a shard, while they shifted reads to them.
@@ -68,6 +70,13 @@ func (l *ReplicaLoad) GetExecutionShare() float64 {
 func (l *ReplicaLoad) IsOverloaded() bool {
 	return l.ShiftedCount > minShiftedShare*(l.AnsweredCount+l.FailedCount) &&
 		(l.GetMissedShare() > maxMissedShare || l.GetExecutionShare() > maxExecutionShare)
+}
+
+// HasWideMargin reports whether the replicas have missed no call, and could have executed twice as many. A load without
+// shifted calls has shown nothing.
+func (l *ReplicaLoad) HasWideMargin() bool {
+	return l.ShiftedCount >= minConclusiveCallCount && l.GetMissedShare() == 0 &&
+		l.GetExecutionShare() < maxExecutionShare/2
 }
 
 // IsSeverelyOverloaded reports whether the overload is beyond what noise, or a cold replica, explains.

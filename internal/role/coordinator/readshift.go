@@ -15,10 +15,12 @@ import (
 // A query node's permit follows a trial, in which the proxies shift its reads to the other replicas while it still
 // serves (journal/control/read-shifting.md).
 const (
-	// trialWindowDuration spans three reports of a proxy. It doubles after each of the first maxWindowDoublings failed
-	// trials, because repetition must not pass a replica by chance.
-	trialWindowDuration = 700 * time.Millisecond
+	// trialWindowDuration doubles after each of the first maxWindowDoublings failed trials, because repetition must not
+	// pass a replica by chance.
+	trialWindowDuration = 750 * time.Millisecond
 	maxWindowDoublings  = 2
+	// A first trial passes after minWindowDuration if its replicas have a wide margin, since each wave of a restart waits.
+	minWindowDuration = 250 * time.Millisecond
 	// A trial passes with its first window without an overload, and fails after maxTrialWindowCount others.
 	maxTrialWindowCount = 3
 	// The wait after a failed trial doubles from minTrialBackoff to maxTrialBackoff.
@@ -42,6 +44,10 @@ type survivorSet map[placement.ShardKey][]*nodeState
 
 func (s survivorSet) isEqual(other survivorSet) bool { return maps.EqualFunc(s, other, slices.Equal) }
 
+func (s survivorSet) listNodes() []*nodeState {
+	return slices.Concat(slices.Collect(maps.Values(s))...)
+}
+
 type readTrial struct {
 	survivors survivorSet
 	startTime time.Time
@@ -62,6 +68,10 @@ func (s *scheduler) shiftReadsLocked(node *nodeState, now time.Time) (hasPassed 
 	}
 	s.timerPending = true
 	if shift.trial == nil || !shift.trial.survivors.isEqual(survivors) {
+		// Two trials that fail only together would also be repeated together.
+		if shift.failureCount > 0 && s.hasTrialOnLocked(survivors) {
+			return false
+		}
 		shift.trial = &readTrial{
 			survivors: survivors, startTime: now, startRevision: s.revision,
 			windowStarts: map[*nodeState]*seguepb.ReadShiftReport{},
@@ -71,6 +81,19 @@ func (s *scheduler) shiftReadsLocked(node *nodeState, now time.Time) (hasPassed 
 	trial.requestRevision = s.revision
 	trial.hasPassed = trial.hasPassed || s.evaluateTrialLocked(node, now)
 	return trial.hasPassed
+}
+
+// hasTrialOnLocked reports whether a running trial shifts reads to one of survivors.
+func (s *scheduler) hasTrialOnLocked(survivors survivorSet) bool {
+	usedNodes := map[*nodeState]bool{}
+	for _, node := range s.nodes {
+		if trial := node.readShift.trial; trial != nil {
+			for _, survivor := range trial.survivors.listNodes() {
+				usedNodes[survivor] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(survivors.listNodes(), func(survivor *nodeState) bool { return usedNodes[survivor] })
 }
 
 // getOverloadedShardsLocked returns the shards whose other replicas have failed the node's last trial, until the next is
@@ -137,10 +160,14 @@ func (s *scheduler) evaluateTrialLocked(node *nodeState, now time.Time) (hasPass
 	maps.DeleteFunc(trial.windowStarts, func(proxy *nodeState, _ *seguepb.ReadShiftReport) bool {
 		return !slices.Contains(proxies, proxy) || proxy.report.GetReadShift() == nil
 	})
-	if !trial.isWindowComplete(trialWindowDuration << min(shift.failureCount, maxWindowDoublings)) {
+	if !trial.isWindowComplete(minWindowDuration) {
 		return false
 	}
-	overloadedShards, worst := trial.measureWindow()
+	overloadedShards, worst, hasWideMargin := trial.measureWindow()
+	passesEarly := hasWideMargin && shift.failureCount == 0 && trial.windowCount == 0
+	if !passesEarly && !trial.isWindowComplete(trialWindowDuration<<min(shift.failureCount, maxWindowDoublings)) {
+		return false
+	}
 	trial.windowCount++
 	for proxy := range trial.windowStarts {
 		trial.windowStarts[proxy] = proxy.report.GetReadShift()
@@ -177,25 +204,40 @@ func (t *readTrial) isWindowComplete(duration time.Duration) bool {
 }
 
 // measureWindow returns the overloaded shards, and the load of the one, or else of any, with the highest missed share.
-func (t *readTrial) measureWindow() (overloadedShards map[placement.ShardKey]bool, worst routing.ReplicaLoad) {
-	overloadedShards = map[placement.ShardKey]bool{}
+// hasWideMargin covers each shard with shifted calls.
+func (t *readTrial) measureWindow() (
+	overloadedShards map[placement.ShardKey]bool, worst routing.ReplicaLoad, hasWideMargin bool,
+) {
+	overloadedShards, hasWideMargin = map[placement.ShardKey]bool{}, true
 	for key, survivors := range t.survivors {
-		var load routing.ReplicaLoad
-		for _, survivor := range survivors {
-			load.CoreCount += float64(survivor.registration.GetCoreCount())
-			for proxy, first := range t.windowStarts {
-				load.AddCalls(survivor.registration.GetAddress(), first, proxy.report.GetReadShift())
-			}
+		load := t.sumLoad(survivors)
+		if load.ShiftedCount == 0 {
+			continue
 		}
+		hasWideMargin = hasWideMargin && load.HasWideMargin()
 		if load.IsOverloaded() {
 			overloadedShards[key] = true
 		}
-		if load.IsOverloaded() == worst.IsOverloaded() && load.ShiftedCount > 0 &&
-			load.GetMissedShare() >= worst.GetMissedShare() || load.IsOverloaded() && !worst.IsOverloaded() {
+		if load.IsOverloaded() && !worst.IsOverloaded() ||
+			load.IsOverloaded() == worst.IsOverloaded() && load.GetMissedShare() >= worst.GetMissedShare() {
 			worst = load
 		}
 	}
-	return overloadedShards, worst
+	return overloadedShards, worst, hasWideMargin && worst.HasWideMargin()
+}
+
+// sumLoad omits the survivors whose own reads are shifted.
+func (t *readTrial) sumLoad(survivors []*nodeState) (load routing.ReplicaLoad) {
+	for _, survivor := range survivors {
+		if survivor.readShift.trial != nil {
+			continue
+		}
+		load.CoreCount += float64(survivor.registration.GetCoreCount())
+		for proxy, first := range t.windowStarts {
+			load.AddCalls(survivor.registration.GetAddress(), first, proxy.report.GetReadShift())
+		}
+	}
+	return load
 }
 
 // endUnneededTrialsLocked follows the decisions on the permits.

@@ -182,3 +182,37 @@ func TestTrialEndsWhenThePeerStops(t *testing.T) {
 		require.False(c, c.getDirective(id).GetDrainPermitted())
 	})
 }
+
+func TestTrialWithAWideMarginEndsAfterItsShortestWindow(t *testing.T) {
+	delays := map[uint64]time.Duration{}
+	for _, executionUs := range []uint64{1000, 6000} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			proxy, id, _ := startShiftingCluster(c, 2)
+			c.runLocked(func() { proxy.executionUs = executionUs })
+			c.requestDrain(id)
+			c.waitUntil(
+				"the trial runs",
+				func() bool { return len(c.getDirective("proxy-0").GetShiftedAddresses()) > 0 },
+			)
+			delays[executionUs] = c.measurePermitDelay(id)
+		})
+	}
+	require.InDelta(t, trialWindowDuration-minWindowDuration, delays[6000]-delays[1000], float64(100*time.Millisecond))
+}
+
+func TestTrialsThatFailTogetherAreRepeatedOneAtATime(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		proxy, id, peerID := startShiftingCluster(c, 3)
+		c.runLocked(func() {
+			for nodeID, member := range c.nodes {
+				proxy.capacities[nodeID] = 600
+				if len(member.loadTimes) == 0 {
+					member.loadDuration = 20 * time.Second
+				}
+			}
+		})
+		c.requestDrain(id, peerID)
+		time.Sleep(40 * time.Second)
+		require.NotEqual(c, c.getDirective(id).GetDrainPermitted(), c.getDirective(peerID).GetDrainPermitted())
+	})
+}
