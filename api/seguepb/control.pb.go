@@ -1181,7 +1181,7 @@ type ReplicaReport struct {
 	// The same for the scans.
 	ScanRate  float32 `protobuf:"fixed32,22,opt,name=scan_rate,json=scanRate,proto3" json:"scan_rate,omitempty"`
 	ScanCores float32 `protobuf:"fixed32,23,opt,name=scan_cores,json=scanCores,proto3" json:"scan_cores,omitempty"`
-	// The mean execution times of about the last 30 s, or 0 after too few reads.
+	// The higher of the mean execution times of about the last 5 s and 30 s, or 0 after too few reads.
 	MeanReadSeconds float32 `protobuf:"fixed32,24,opt,name=mean_read_seconds,json=meanReadSeconds,proto3" json:"mean_read_seconds,omitempty"`
 	MeanScanSeconds float32 `protobuf:"fixed32,25,opt,name=mean_scan_seconds,json=meanScanSeconds,proto3" json:"mean_scan_seconds,omitempty"`
 	// The replica has been complete for less than the time constant of the moving averages.

@@ -31,3 +31,6 @@ func ReadCPUTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// skipSample takes the total at now, and leaves its growth since the previous sample out of the average.
+func (m *RateMeter) skipSample(total float64, now time.Time) { m.sampleTime, m.total = now, total }

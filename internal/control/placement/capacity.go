@@ -6,81 +6,25 @@ import (
 )
 
 const (
-	// maxUtilization is the share of its cores above which a query node counts as overloaded.
+	// maxUtilization is the share of its cores above which a query node is worth a wait or a temporary replica.
 	maxUtilization = 0.8
+	// saturatedUtilization is the share above which its queue grows without a bound. It allows for rounding errors.
+	saturatedUtilization = 1 + 1e-6
 	// minUtilizationDecrease is the least decrease of a utilization that justifies a wait.
 	minUtilizationDecrease = 0.05
 )
 
-func (n *Node) getSpeed() float64 { return 1 / max(n.Slowdown, 1) }
-
-func sumSpeeds(nodes []*Node) (sum float64) {
-	for _, node := range nodes {
-		sum += node.getSpeed()
-	}
-	return sum
+// Prediction describes the node with the highest utilization among those that take a restarting node's searches.
+type Prediction struct {
+	Peer        *Node
+	Utilization float64
+	// Shard is the common shard with the highest demand on Peer.
+	Shard ShardKey
 }
 
-// shardDemand is the cores that the replicas of a shard would use together on nodes without a slowdown.
-type shardDemand struct {
-	*Shard
-	cores float64
-}
-
-// loadModel spreads the demand of each shard over a set of its replicas in proportion to their speed, as the proxies
-// do. Each replica then spends the same cores on the shard.
-type loadModel struct {
-	holders   map[*shardDemand][]*Node
-	shards    map[*Node][]*shardDemand
-	usedCores map[*Node]float64
-}
-
-func newLoadModel() loadModel {
-	return loadModel{map[*shardDemand][]*Node{}, map[*Node][]*shardDemand{}, map[*Node]float64{}}
-}
-
-func (m loadModel) spreadDemand(shard *shardDemand, sign float64) {
-	speed := sumSpeeds(m.holders[shard])
-	for _, holder := range m.holders[shard] {
-		m.usedCores[holder] += sign * shard.cores / speed
-	}
-}
-
-func (m loadModel) addReplica(shard *shardDemand, node *Node) {
-	m.spreadDemand(shard, -1)
-	m.holders[shard], m.shards[node] = append(m.holders[shard], node), append(m.shards[node], shard)
-	m.spreadDemand(shard, 1)
-}
-
-func (m loadModel) removeReplica(shard *shardDemand, node *Node) {
-	m.spreadDemand(shard, -1)
-	m.holders[shard] = slices.DeleteFunc(m.holders[shard], func(holder *Node) bool { return holder == node })
-	m.shards[node] = slices.DeleteFunc(m.shards[node], func(held *shardDemand) bool { return held == shard })
-	m.spreadDemand(shard, 1)
-}
-
-// predictUtilizations returns the utilization of each node that takes searches of stopped. It omits the
-// nodes on the same host, which also get its cores.
-func (m loadModel) predictUtilizations(stopped *Node) map[*Node]float64 {
-	utilizations := map[*Node]float64{}
-	for _, shard := range m.shards[stopped] {
-		speed := sumSpeeds(m.holders[shard])
-		for _, holder := range m.holders[shard] {
-			if holder == stopped || holder.Host == stopped.Host && holder.Host != "" {
-				continue
-			}
-			if _, found := utilizations[holder]; !found {
-				utilizations[holder] = m.usedCores[holder] / holder.CoreCount
-			}
-			utilizations[holder] += (shard.cores/(speed-stopped.getSpeed()) - shard.cores/speed) / holder.CoreCount
-		}
-	}
-	return utilizations
-}
-
-// capacityPlanner delays a restart that would overload the remaining replicas, but only while a delay
-// helps. An overload that nothing can reduce is no blocker: every search visits every shard, so
-// narrower waves would only prolong it.
+// capacityPlanner delays a restart that would saturate a remaining replica. It also delays one that would exceed
+// maxUtilization, but only while a delay helps: every search visits every shard, so narrower waves would only
+// prolong a load that nothing can reduce.
 type capacityPlanner struct {
 	// current has the replicas that serve now, and settled those that serve once the running restarts and
 	// loads have finished.
@@ -88,19 +32,27 @@ type capacityPlanner struct {
 	nodes            []*Node
 	replicas         Replicas
 	copies           map[ShardKey]string
-	// copyCounts has the number of each node's temporary replicas.
-	copyCounts map[*Node]int
-	// hasCopies is set if any node has one, and isSettling while a replica restarts or loads.
-	hasCopies, isSettling bool
+	// copyCounts has the number of each node's temporary replicas, and copyHolders their nodes.
+	copyCounts  map[*Node]int
+	copyHolders map[*Shard][]*Node
+	// isUnsettled marks the nodes that restart, or load a permanent replica.
+	isUnsettled map[*Node]bool
+	// awaitedBy names, for the holder of a temporary replica, a node whose permit waits for that replica.
+	awaitedBy map[*Node]*Node
+	// isSettling is set while any replica restarts or loads.
+	isSettling bool
 }
 
 func newCapacityPlanner(nodes []Node, shards []Shard, replicas Replicas) *capacityPlanner {
 	p := &capacityPlanner{
-		current:    newLoadModel(),
-		settled:    newLoadModel(),
-		replicas:   replicas,
-		copies:     map[ShardKey]string{},
-		copyCounts: map[*Node]int{},
+		current:     newLoadModel(),
+		settled:     newLoadModel(),
+		replicas:    replicas,
+		copies:      map[ShardKey]string{},
+		copyCounts:  map[*Node]int{},
+		copyHolders: map[*Shard][]*Node{},
+		isUnsettled: map[*Node]bool{},
+		awaitedBy:   map[*Node]*Node{},
 	}
 	nodesByID := map[string]*Node{}
 	for index := range nodes {
@@ -109,27 +61,22 @@ func newCapacityPlanner(nodes []Node, shards []Shard, replicas Replicas) *capaci
 		}
 	}
 	for index := range shards {
-		shard := &shardDemand{Shard: &shards[index]}
-		// The CPU use of a node counts as searches, in equal parts for its shards.
-		for _, nodeID := range replicas[shard.Key] {
-			if node := nodesByID[nodeID]; node != nil && node.Serving[shard.Key] {
-				shard.cores += node.UsedCores * node.getSpeed() / float64(len(node.Serving))
-			}
-		}
+		shard := &shards[index]
 		for position, nodeID := range replicas[shard.Key] {
 			node := nodesByID[nodeID]
 			if node == nil || node.Failed[shard.Key] {
 				continue
 			}
-			p.settled.addReplica(shard, node)
-			if node.IsAvailable() && node.Serving[shard.Key] {
+			if position < shard.ReplicaCount {
+				p.settled.addReplica(shard, node)
+			} else {
+				p.addCopy(shard, node)
+			}
+			if node.IsAvailable() && node.Serving[shard.Key] && !node.Incomplete[shard.Key] {
 				p.current.addReplica(shard, node)
 			} else {
 				p.isSettling = true
-			}
-			if position >= shard.ReplicaCount {
-				p.copyCounts[node]++
-				p.hasCopies = true
+				p.isUnsettled[node] = p.isUnsettled[node] || position < shard.ReplicaCount
 			}
 		}
 	}
@@ -142,46 +89,89 @@ func (p *capacityPlanner) stopNode(node *Node) {
 		p.current.removeReplica(shard, node)
 		p.isSettling = true
 	}
-	p.nodes = slices.DeleteFunc(p.nodes, func(other *Node) bool { return other == node })
+	p.isUnsettled[node] = true
+}
+
+// predictPeak returns false if no node on another host takes searches of stopped.
+func (p *capacityPlanner) predictPeak(stopped *Node) (prediction Prediction, isFound bool) {
+	utilizations, highestCores := p.current.predictUtilizations(stopped), 0.0
+	for _, shard := range p.current.shards[stopped] {
+		for _, holder := range p.current.holders[shard] {
+			utilization, isPeer := utilizations[holder]
+			cores := holder.Demands[shard.Key].Cores
+			if isPeer && (prediction.Peer == nil || utilization > prediction.Utilization ||
+				holder == prediction.Peer && cores > highestCores) {
+				prediction, highestCores = Prediction{holder, utilization, shard.Key}, cores
+			}
+		}
+	}
+	return prediction, prediction.Peer != nil
+}
+
+// findUnmeasuredPeer returns a node whose predicted overload rests on a provisional estimate, or nil.
+func (p *capacityPlanner) findUnmeasuredPeer(stopped *Node) *Node {
+	utilizations := p.current.predictUtilizations(stopped)
+	for _, shard := range p.current.shards[stopped] {
+		for _, holder := range p.current.holders[shard] {
+			demand := holder.Demands[shard.Key]
+			if utilizations[holder] > maxUtilization && demand.IsProvisional &&
+				demand.Cores/holder.CoreCount > minUtilizationDecrease {
+				return holder
+			}
+		}
+	}
+	return nil
 }
 
 // findBlocker returns the overload that node must wait for, or "". It adds the copies that end it.
-func (p *capacityPlanner) findBlocker(node *Node) string {
-	if blocker := p.findMeasuredOverload(node); blocker != "" {
-		return blocker
+func (p *capacityPlanner) findBlocker(node *Node, targets targetRule) string {
+	current, saturated := p.current.predictUtilizations(node), p.findSaturatedNode(node)
+	limits := []float64{maxUtilization}
+	if saturated != nil {
+		limits = append(limits, saturatedUtilization)
 	}
-	current := p.current.predictUtilizations(node)
-	if len(current) == 0 {
-		return ""
+	// When the other restarts have finished and their copies are dropped, their nodes can take this one's.
+	awaitsCopyTarget := false
+	if !slices.ContainsFunc(limits, func(limit float64) bool { return p.addCopies(node, targets, limit) }) {
+		awaitsCopyTarget = p.isSettling && (len(p.copyHolders) > 0 ||
+			slices.ContainsFunc(limits, func(limit float64) bool { return p.addCopies(node, futureTargets, limit) }))
 	}
-	p.addCopies(node)
 	settled := p.settled.predictUtilizations(node)
+	mustWait := !node.HasCapacityWaitExpired || saturated != nil && !node.IsRollback
 	for _, holder := range p.nodes {
-		// When the copies of other restarts are dropped, their nodes can take this one's.
-		awaitsCopyTarget := p.hasCopies && p.isSettling && settled[holder] > maxUtilization+minUtilizationDecrease
-		if current[holder] > maxUtilization &&
-			(current[holder] > settled[holder]+minUtilizationDecrease || awaitsCopyTarget) {
-			return fmt.Sprintf(
-				"%s would be overloaded by its searches until other replicas have restarted or loaded",
-				holder.ID,
-			)
+		waitHelps := current[holder] > settled[holder]+minUtilizationDecrease ||
+			awaitsCopyTarget && settled[holder] > maxUtilization+minUtilizationDecrease
+		if mustWait && waitHelps && current[holder] > maxUtilization {
+			return fmt.Sprintf("%s would be overloaded by its searches until other replicas have restarted or loaded%s",
+				holder.ID, describeRemedies(node.HasCapacityWaitExpired))
 		}
+	}
+	if saturated != nil && !node.IsRollback {
+		return saturated.ID + " lacks the cores for its searches, and no node has room for a temporary replica" +
+			describeRemedies(true)
 	}
 	return ""
 }
 
+func describeRemedies(needsOperator bool) string {
+	if !needsOperator {
+		return ""
+	}
+	return ": add a query node or lower the load, or accept failed searches and stop this node with SIGINT"
+}
+
 // findMeasuredOverload names one of node.OverloadedShards, or returns "". It adds a copy of each.
-func (p *capacityPlanner) findMeasuredOverload(node *Node) (blocker string) {
+func (p *capacityPlanner) findMeasuredOverload(node *Node, targets targetRule) (blocker string) {
 	for _, shard := range p.settled.shards[node] {
 		if !node.OverloadedShards[shard.Key] {
 			continue
 		}
-		blocker = fmt.Sprintf("the other replicas of %s were overloaded by its searches", shard.Key)
-		if target := p.findCopyTarget(shard, node); target != nil {
-			p.settled.addReplica(shard, target)
-			p.copyCounts[target]++
-			p.copies[shard.Key], p.hasCopies, p.isSettling = target.ID, true, true
+		if target := p.findCopyTarget(shard, node, targets, maxUtilization); target != nil {
+			p.addCopy(shard, target)
+			p.copies[shard.Key], p.isSettling = target.ID, true
 		}
+		blocker = fmt.Sprintf("the other replicas of %s were overloaded by its searches%s",
+			shard.Key, describeRemedies(!p.isSettling || node.HasCapacityWaitExpired))
 	}
 	return blocker
 }
@@ -190,60 +180,9 @@ func (p *capacityPlanner) findMeasuredOverload(node *Node) (blocker string) {
 func (p *capacityPlanner) findSaturatedNode(stopped *Node) *Node {
 	utilizations := p.current.predictUtilizations(stopped)
 	for _, holder := range p.nodes {
-		if utilizations[holder] > max(1, p.current.usedCores[holder]/holder.CoreCount+minUtilizationDecrease) {
+		if utilizations[holder] > max(saturatedUtilization, p.current.getUtilization(holder)+minUtilizationDecrease) {
 			return holder
 		}
 	}
 	return nil
-}
-
-// addCopies gives shards of node a temporary replica if that ends the overload of its restart. A partial
-// decrease does not justify the loads and the narrower waves.
-func (p *capacityPlanner) addCopies(node *Node) {
-	targets, utilizations := map[*shardDemand]*Node{}, p.settled.predictUtilizations(node)
-	for _, shard := range p.settled.shards[node] {
-		if !slices.ContainsFunc(
-			p.settled.holders[shard],
-			func(holder *Node) bool { return utilizations[holder] > maxUtilization },
-		) {
-			continue
-		}
-		if target := p.findCopyTarget(shard, node); target != nil {
-			p.settled.addReplica(shard, target)
-			p.copyCounts[target]++
-			targets[shard], utilizations = target, p.settled.predictUtilizations(node)
-		}
-	}
-	endsOverload := !slices.ContainsFunc(
-		p.nodes,
-		func(holder *Node) bool { return utilizations[holder] > maxUtilization+minUtilizationDecrease },
-	)
-	for _, shard := range p.settled.shards[node] {
-		if target := targets[shard]; target != nil && endsOverload {
-			p.copies[shard.Key], p.hasCopies, p.isSettling = target.ID, true, true
-		} else if target != nil {
-			p.settled.removeReplica(shard, target)
-			p.copyCounts[target]--
-		}
-	}
-}
-
-// findCopyTarget returns the least utilized node that can share shard while stopped restarts, or nil.
-// Copies add at most a quarter, or one, to a node's replicas, which bounds its memory.
-func (p *capacityPlanner) findCopyTarget(shard *shardDemand, stopped *Node) (target *Node) {
-	if shard.Superseded || len(p.replicas[shard.Key]) != shard.ReplicaCount || p.copies[shard.Key] != "" {
-		return nil
-	}
-	lowest, remainingSpeed := maxUtilization, sumSpeeds(p.settled.holders[shard])-stopped.getSpeed()
-	for _, node := range p.nodes {
-		share := shard.cores / (remainingSpeed + node.getSpeed())
-		utilization := (max(p.settled.usedCores[node], p.current.usedCores[node]) + share) / node.CoreCount
-		if utilization < lowest && node.IsAvailable() &&
-			p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) &&
-			node.Reads.Covers(&shard.Versions) &&
-			!slices.Contains(p.replicas[shard.Key], node.ID) {
-			target, lowest = node, utilization
-		}
-	}
-	return target
 }

@@ -23,22 +23,22 @@ func TestPermitWaitsForCapacityOnlyWhileThatHelps(t *testing.T) {
 		{"the copy is awaited", []string{"Asd", "Bs", "C"}, 0.6, "", "ABC", "", ""},
 		{"the copy covers one restart at a time", []string{"Asd", "Bsd", "Cs"}, 0.4, "", "ABC", "A", ""},
 		{"a restart is awaited", []string{"Apx", "Bsd", "Cs"}, 0.6, "", "ABC", "", ""},
-		{"a copy that cannot load is not awaited", []string{"Asd", "Bs", "Cf"}, 0.6, "", "ABC", "A", ""},
-		{"no node can take a copy", []string{"Asd", "Bs", "Co"}, 0.6, "", "AB", "A", ""},
+		{"a copy that cannot load is not awaited", []string{"Asd", "Bs", "Cf"}, 0.45, "", "ABC", "A", ""},
+		{"a copy that cannot load is replaced", []string{"Asd", "Bs", "Cf", "D"}, 0.6, "", "ABC", "", "D"},
+		{"no node can take a copy", []string{"Asd", "Bs", "Co"}, 0.45, "", "AB", "A", ""},
 		{"nodes on one host share their cores", []string{"Asd", "Bs", "C"}, 0.6, "127.0.0.1", "AB", "A", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			nodes, shard := parseNodes(CapabilityQuery, test.nodes...), Shard{Key: firstKey, ReplicaCount: 2}
 			shard.Versions.AddGeneration(2)
 			for index := range nodes {
-				nodes[index].Host, nodes[index].CoreCount, nodes[index].UsedCores = test.host, 10, 10*test.utilization*float64(
-					len(nodes[index].Serving),
-				)
+				nodes[index].Host, nodes[index].CoreCount = test.host, 10
+				shard.ReadCores += 10 * test.utilization * float64(len(nodes[index].Serving))
 			}
 			plan := PlanDrains(nodes, []Shard{shard}, Replicas{firstKey: splitIDs(test.holders)}, nil)
 			require.Equal(t, splitIDs(test.granted), append([]string{}, plan.Granted...))
 			require.Equal(t, test.expectedTarget, plan.Copies[firstKey])
-			require.Equal(t, len(plan.Blockers) > 0, plan.WaitsForCapacity)
+			require.Len(t, plan.CapacityWaitIDs, len(plan.Blockers))
 			for _, blocker := range plan.Blockers {
 				require.Contains(t, blocker, "would be overloaded")
 			}
@@ -48,6 +48,9 @@ func TestPermitWaitsForCapacityOnlyWhileThatHelps(t *testing.T) {
 
 // spreadSearches gives each shard the same demand, and returns the highest utilization.
 func (m *model) spreadSearches(meanUtilization float64) (peak float64) {
+	for index := range m.shards {
+		m.shards[index].ReadCores = meanUtilization * float64(len(m.nodes)) / float64(len(m.shards))
+	}
 	for index := range m.nodes {
 		node := &m.nodes[index]
 		node.CoreCount, node.UsedCores = 1, 0
@@ -55,11 +58,7 @@ func (m *model) spreadSearches(meanUtilization float64) (peak float64) {
 			if !node.Serving[shard.Key] {
 				delete(node.Serving, shard.Key)
 			} else if node.IsAvailable() {
-				node.UsedCores += meanUtilization * float64(
-					len(m.nodes),
-				) / float64(
-					len(m.shards)*m.countServing(shard.Key),
-				)
+				node.UsedCores += shard.ReadCores / float64(m.countServing(shard.Key))
 			}
 		}
 		peak = max(peak, node.UsedCores)
@@ -118,13 +117,16 @@ func TestCopiesLowerThePeakOfARestartUnderLoad(t *testing.T) {
 	}
 }
 
-func TestRestartUnderAnyLoadEndsAndDropsItsCopies(t *testing.T) {
+func TestRollbackUnderAnyLoadEndsAndDropsItsCopies(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			m := newModel(t, 2+random.IntN(12), 1+random.IntN(40), 1+random.IntN(4), getEqualSize)
 			m.runUntilStable()
 			before := m.replicas
+			for index := range m.nodes {
+				m.nodes[index].IsRollback = true
+			}
 			m.restartUnderLoad(1.2*random.Float64(), true)
 			require.Equal(t, before, m.replicas)
 		})
@@ -141,6 +143,9 @@ func TestSlowNodeNeverServesItsShardAloneDuringARestartOfAll(t *testing.T) {
 		m.nodes[index].CoreCount, m.nodes[index].DrainRequested = 8, true
 	}
 	m.getNode(slowID).Slowdown = slowdown
+	for index := range m.shards {
+		m.shards[index].ReadCores = demandCores
+	}
 	spreadSearches := func() {
 		usedCores := map[*Node]float64{}
 		for _, shard := range m.shards {
@@ -150,8 +155,12 @@ func TestSlowNodeNeverServesItsShardAloneDuringARestartOfAll(t *testing.T) {
 					holders = append(holders, node)
 				}
 			}
+			var speed float64
 			for _, holder := range holders {
-				usedCores[holder] += demandCores / sumSpeeds(holders)
+				speed += 1 / max(holder.Slowdown, 1)
+			}
+			for _, holder := range holders {
+				usedCores[holder] += demandCores / speed
 			}
 		}
 		for index := range m.nodes {
@@ -169,12 +178,11 @@ func TestSlowNodeNeverServesItsShardAloneDuringARestartOfAll(t *testing.T) {
 		for key, nodeID := range plan.Copies {
 			m.replicas[key] = append(m.replicas[key], nodeID)
 		}
-		granted := slices.DeleteFunc(plan.Granted, func(id string) bool { return plan.Saturations[id] != "" })
-		for _, id := range granted {
+		for _, id := range plan.Granted {
 			m.getNode(id).Permitted = true
 		}
 		spreadSearches()
-		for _, id := range granted {
+		for _, id := range plan.Granted {
 			m.getNode(id).Permitted, m.getNode(id).DrainRequested = false, false
 		}
 	}

@@ -12,14 +12,15 @@ const (
 // canStartLoad reports whether the node has the spare cores for a replica that no search waits for. A node without any
 // still loads one at a time, so that no load of searches keeps a shard under-replicated.
 func (n *queryNode) canStartLoad() bool {
-	return n.loadingBytes == 0 || float64(n.loadingBytes) < (n.CoreCount-n.UsedCores)*loadingBytesPerSpareCore
+	spareCores := n.GetAvailableCores() - n.UsedCores
+	return n.loadingBytes == 0 || float64(n.loadingBytes) < spareCores*loadingBytesPerSpareCore
 }
 
 func (n *queryNode) canStartMove() bool {
 	return n.incomingMoves < maxIncomingMoves && n.canStartLoad()
 }
 
-func (n *queryNode) isBusy() bool { return n.UsedCores > busyUtilization*n.CoreCount }
+func (n *queryNode) isBusy() bool { return n.UsedCores > busyUtilization*n.GetAvailableCores() }
 
 // isServed reports whether a holder that is not about to stop answers the shard's reads.
 func (s *shardPlan) isServed() bool {

@@ -65,6 +65,8 @@ type Node struct {
 	Permitted bool
 	// Serving holds the replicas that answer reads, and Failed those that cannot load.
 	Serving, Failed map[ShardKey]bool
+	// Incomplete holds the serving replicas that still load optional structures. They count towards no permit.
+	Incomplete map[ShardKey]bool
 	// Stale holds the loaded replicas that serve again as soon as they have caught up with the log.
 	Stale map[ShardKey]bool
 	// OverloadedShards holds the shards whose other replicas were overloaded when they got the node's reads. The node
@@ -76,8 +78,18 @@ type Node struct {
 	DisconnectedProxyIDs []string
 	// UsedCores is the recent CPU use of the process, which has CoreCount cores.
 	UsedCores, CoreCount float64
-	// Slowdown is how many times longer a read takes than on the other nodes of its shard. Below 1, it counts as 1.
+	// AvailableCores is the part of CoreCount that the process can get, or 0 if it does not report that.
+	AvailableCores float64
+	// Demands has the estimates for the node's replicas. BackgroundCores is the load that is not that of their reads.
+	Demands         map[ShardKey]Demand
+	BackgroundCores float64
+	// Slowdown scales Shard.ReadCores for a shard that is not in Demands. Below 1, it counts as 1.
 	Slowdown float64
+	// HasCapacityWaitExpired limits the wait for capacity to an overload that would saturate a node.
+	HasCapacityWaitExpired bool
+	// IsRollback marks a drain request that waits for capacity only while that helps, and until the wait expires. The
+	// release that it replaces may be the cause of the overload.
+	IsRollback bool
 	// Host is equal for nodes that share a machine's cores.
 	Host string
 	// Zone is the failure domain of the machine, or empty.
@@ -95,7 +107,20 @@ func (n *Node) IsAvailable() bool { return n.Live && !n.Permitted }
 // canReplaceOthers reports whether what the node provides counts towards another node's permit.
 func (n *Node) canReplaceOthers() bool { return !n.WarmingUp && !n.Faulty }
 
-func (n *Node) isCountedReplica(key ShardKey) bool { return n.Serving[key] && n.canReplaceOthers() }
+func (n *Node) isCountedReplica(key ShardKey) bool {
+	return n.Serving[key] && !n.Incomplete[key] && n.canReplaceOthers()
+}
+
+// GetAvailableCores returns AvailableCores, or CoreCount if that is unknown.
+func (n *Node) GetAvailableCores() float64 { return cmp.Or(n.AvailableCores, n.CoreCount) }
+
+// GetStretch returns the factor by which lost CPU time raises the node's utilization. It is at least 1.
+func (n *Node) GetStretch() float64 {
+	if n.AvailableCores <= 0 {
+		return 1
+	}
+	return max(n.CoreCount/n.AvailableCores, 1)
+}
 
 func (n *Node) isWaitingForPermit() bool { return n.IsAvailable() && n.DrainRequested }
 
@@ -104,6 +129,8 @@ type Shard struct {
 	Key          ShardKey
 	SizeBytes    uint64
 	ReplicaCount int
+	// ReadCores is the lowest Demand.Cores of its serving replicas.
+	ReadCores float64
 	// Versions holds the versions of the shard's files and those that the gate lets writers use.
 	Versions VersionSet
 	// Parent is the shard that this one was split from, while that shard is still served.

@@ -210,6 +210,13 @@ func (c *Client) RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.C
 	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), &seguepb.DrainNodesRequest{NodeIds: nodeIDs})
 }
 
+// RequestRollbackDrain is RequestDrain for restarts that do not wait for an overload which no other replica can end.
+// A new leader knows only the request, so the caller repeats it while the node waits.
+func (c *Client) RequestRollbackDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
+	request := &seguepb.DrainNodesRequest{NodeIds: nodeIDs, IsRollback: true}
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), request)
+}
+
 // CancelDrain withdraws the nodes' drain requests and their permits.
 func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
 	return callWithRetry(

@@ -240,6 +240,10 @@ func (r *rollout) drainNodes(ctx context.Context, nodes []Node) (blocker string,
 			unrequestedIDs = append(unrequestedIDs, node.ID)
 		case node.Status.GetDrainBlocker() != "":
 			blocker = node.ID + ": " + node.Status.GetDrainBlocker()
+			// The request may be that of an upgrade, or have passed to a new leader.
+			if r.isRollback && time.Since(r.requestTime) > progressInterval {
+				unrequestedIDs = append(unrequestedIDs, node.ID)
+			}
 		}
 	}
 	if err := r.platform.StopNodes(ctx, permitted); err != nil {
@@ -248,7 +252,11 @@ func (r *rollout) drainNodes(ctx context.Context, nodes []Node) (blocker string,
 	if len(unrequestedIDs) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		if _, err := r.client.RequestDrain(ctx, unrequestedIDs); err != nil {
+		requestDrain := r.client.RequestDrain
+		if r.requestTime = time.Now(); r.isRollback {
+			requestDrain = r.client.RequestRollbackDrain
+		}
+		if _, err := requestDrain(ctx, unrequestedIDs); err != nil {
 			blocker = err.Error()
 		}
 	}

@@ -49,6 +49,7 @@ const (
 type Client interface {
 	GetStatus(ctx context.Context) (*seguepb.ClusterStatus, error)
 	RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
+	RequestRollbackDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	FinalizeUpgradeTo(ctx context.Context, generation uint32, dryRun bool) (*seguepb.ClusterStatus, error)
 	CancelUpgrade(ctx context.Context) (*seguepb.ClusterStatus, error)
@@ -86,6 +87,9 @@ type rollout struct {
 	monitor  monitor
 	// isRestarting is set once the gate admits the target.
 	isRestarting bool
+	isRollback   bool
+	// requestTime is when drainNodes last requested permits.
+	requestTime time.Time
 	// hasOutdatedNodes is set once a listing has had a node to restart or to retire.
 	hasOutdatedNodes bool
 	// absenceTimes holds, by node ID, since when a node of the target is unregistered.
@@ -146,6 +150,7 @@ func Rollback(ctx context.Context, client Client, platform Platform, options Opt
 		}
 	}
 	r := newRollout(client, platform, options)
+	r.isRollback = true
 	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.reopenGate)); err != nil {
 		return err
 	}

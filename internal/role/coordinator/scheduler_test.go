@@ -460,35 +460,26 @@ func TestCompactionDebtMarksOnlyTheRouteOfItsCollection(t *testing.T) {
 	})
 }
 
-func TestPermitOfABusyNodeWaitsForACopyUntilTheRestartTimeout(t *testing.T) {
-	for name, neverLoads := range map[string]bool{"the copy loads": false, "the copy never loads": true} {
-		t.Run(name, func(t *testing.T) {
-			runSimulation(t, Config{RestartTimeout: 30 * time.Second}, func(c *testCluster) {
-				c.startNodes(1, 2)
-				c.createCollection("c", 1)
-				spare := c.startNode("query-2", 1, node.CapabilityQuery)
-				c.runLocked(func() {
-					c.nodes["query-0"].usedCores, c.nodes["query-1"].usedCores, spare.neverLoads = 6, 6, neverLoads
-				})
-				time.Sleep(time.Second)
-				startTime := time.Now()
-				c.requestDrain("query-0")
-				c.waitUntil("the blocker is named", func() bool {
-					return strings.Contains(c.getDirective("query-0").GetDrainBlocker(), "query-1 would be overloaded")
-				})
-				c.waitUntil("the permit arrives", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
-				require.Len(c, c.getDirective("query-2").GetReplicas(), 1)
-				require.Greater(c, time.Since(startTime), replicaLoadTime)
-				require.Equal(c, neverLoads, time.Since(startTime) > 30*time.Second)
-
-				c.stopNode("query-0")
-				c.startNode("query-0", 2, node.CapabilityQuery)
-				c.waitUntil(
-					"the copy is dropped",
-					func() bool { return len(c.getDirective("query-2").GetReplicas()) == 0 },
-				)
-				c.requireRoutable()
-			})
+func TestPermitOfABusyNodeWaitsForACopy(t *testing.T) {
+	runSimulation(t, Config{RestartTimeout: 30 * time.Second}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("c", 1)
+		c.startNode("query-2", 1, node.CapabilityQuery)
+		c.setQueryLoad(6)
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		c.requestDrain("query-0")
+		c.waitUntil("the blocker is named", func() bool {
+			return strings.Contains(c.getDirective("query-0").GetDrainBlocker(), "query-1 would be overloaded")
 		})
-	}
+		c.waitUntil("the permit arrives", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
+		require.Len(c, c.getDirective("query-2").GetReplicas(), 1)
+		require.Greater(c, time.Since(startTime), replicaLoadTime)
+		require.Less(c, time.Since(startTime), 30*time.Second)
+
+		c.stopNode("query-0")
+		c.startNode("query-0", 2, node.CapabilityQuery)
+		c.waitUntil("the copy is dropped", func() bool { return len(c.getDirective("query-2").GetReplicas()) == 0 })
+		c.requireRoutable()
+	})
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -81,29 +80,6 @@ func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) 
 			)
 		}
 		node.wasEjected = node.latency.IsEjected()
-	}
-}
-
-// updateSlowdownsLocked visits every replica, so it does that only while a query node waits for a permit.
-func (s *scheduler) updateSlowdownsLocked() {
-	if !slices.ContainsFunc(s.listLiveNodesLocked(placement.CapabilityQuery), (*nodeState).isDrainRequested) {
-		return
-	}
-	loadsByShard := make([][]health.ReadLoad, 0, len(s.reporters))
-	for key, nodeIDs := range s.reporters {
-		var loads []health.ReadLoad
-		for _, id := range nodeIDs {
-			if node := s.nodes[id]; node.live && node.serving[key] {
-				report := node.replicas[key]
-				loads = append(loads, health.ReadLoad{
-					NodeID: id, Rate: float64(report.GetReadRate()), Cores: float64(report.GetReadCores()),
-				})
-			}
-		}
-		loadsByShard = append(loadsByShard, loads)
-	}
-	for id, slowdown := range health.EstimateSlowdowns(loadsByShard) {
-		s.nodes[id].slowdown = slowdown
 	}
 }
 

@@ -23,9 +23,9 @@ func (c *component) collectMetrics(metrics chan<- prometheus.Metric) {
 	for key, held := range *c.replicas.Load() {
 		labels := prometheus.Labels{"collection_id": fmt.Sprint(key.collectionID), "shard": fmt.Sprint(key.shardID)}
 		addMetric(prometheus.CounterValue, "segue_query_reads_total", "Searches and other small reads of a replica.",
-			float64(held.reads.count.Load()), labels)
+			float64(held.reads.small.count.Load()), labels)
 		addMetric(prometheus.CounterValue, "segue_query_read_seconds_total", "Execution time of those reads.",
-			time.Duration(held.reads.nanoseconds.Load()).Seconds(), labels)
+			time.Duration(held.reads.small.nanoseconds.Load()).Seconds(), labels)
 		addGauge := func(name, help string, value float64) { addMetric(prometheus.GaugeValue, name, help, value, labels) }
 		var report seguepb.ReplicaReport
 		held.shard.FillReport(&report)

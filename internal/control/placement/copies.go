@@ -1,0 +1,122 @@
+package placement
+
+import "slices"
+
+// minCopiedUtilization is the share of a node's cores below which a shard counts as idle, and is not copied.
+const minCopiedUtilization = 1e-4
+
+// targetRule selects the nodes that may take a temporary replica for another node's restart.
+type targetRule int
+
+const (
+	// servingTargets serve all their permanent replicas, and have no drain request.
+	servingTargets targetRule = iota
+	// waitingTargets may also wait for a permit, which then follows that of the other node. They are for a cluster in
+	// which every node has a request and none restarts.
+	waitingTargets
+	// futureTargets may also restart or load. They only show whether a wait would help.
+	futureTargets
+)
+
+func (p *capacityPlanner) admitsTarget(rule targetRule, node *Node) bool {
+	switch {
+	case node.Faulty || node.Leaving:
+		return false
+	case rule == futureTargets:
+		return true
+	case !node.IsAvailable() || p.isUnsettled[node]:
+		return false
+	}
+	return !node.DrainRequested || rule == waitingTargets && !p.isCopied(node)
+}
+
+// isCopied reports whether another node has a temporary replica of one of the node's shards.
+func (p *capacityPlanner) isCopied(node *Node) bool {
+	return slices.ContainsFunc(p.settled.shards[node], func(shard *Shard) bool {
+		return len(p.copyHolders[shard]) > 0 && !slices.Contains(p.copyHolders[shard], node)
+	})
+}
+
+// reserveCopies keeps the holders of the temporary replicas of the node's shards from restarting before it.
+func (p *capacityPlanner) reserveCopies(node *Node) {
+	for _, shard := range p.settled.shards[node] {
+		if holders := p.copyHolders[shard]; !slices.Contains(holders, node) {
+			for _, holder := range holders {
+				p.awaitedBy[holder] = node
+			}
+		}
+	}
+}
+
+func (p *capacityPlanner) findReservationBlocker(node *Node) string {
+	if other := p.awaitedBy[node]; other != nil {
+		return "it holds a temporary replica for the restart of " + other.ID
+	}
+	return ""
+}
+
+func (p *capacityPlanner) addCopy(shard *Shard, target *Node) {
+	p.settled.addReplica(shard, target)
+	p.copyCounts[target]++
+	p.copyHolders[shard] = append(p.copyHolders[shard], target)
+}
+
+// removeCopy undoes addCopy for a shard that had no copy.
+func (p *capacityPlanner) removeCopy(shard *Shard, target *Node) {
+	p.settled.removeReplica(shard, target)
+	p.copyCounts[target]--
+	delete(p.copyHolders, shard)
+}
+
+// addCopies reports whether temporary replicas would keep the utilizations within limit while node restarts, and
+// orders them unless rule is futureTargets. A partial decrease does not justify the loads and the narrower waves.
+func (p *capacityPlanner) addCopies(node *Node, rule targetRule, limit float64) (endsOverload bool) {
+	targets, utilizations := map[*Shard]*Node{}, p.settled.predictUtilizations(node)
+	for _, shard := range p.settled.shards[node] {
+		if !slices.ContainsFunc(p.settled.holders[shard], func(holder *Node) bool {
+			return utilizations[holder] > limit && 1/holder.getSpeed(shard) > minCopiedUtilization*holder.CoreCount
+		}) {
+			continue
+		}
+		if target := p.findCopyTarget(shard, node, rule, limit); target != nil {
+			p.addCopy(shard, target)
+			targets[shard], utilizations = target, p.settled.predictUtilizations(node)
+		}
+	}
+	endsOverload = !slices.ContainsFunc(p.nodes, func(holder *Node) bool {
+		return utilizations[holder] > min(limit+minUtilizationDecrease, saturatedUtilization)
+	})
+	for _, shard := range p.settled.shards[node] {
+		if target := targets[shard]; target != nil && endsOverload && rule != futureTargets {
+			p.copies[shard.Key], p.isSettling = target.ID, true
+		} else if target != nil {
+			p.removeCopy(shard, target)
+		}
+	}
+	return endsOverload
+}
+
+// findCopyTarget returns the least utilized node that can share shard within limit while stopped restarts, or nil. It
+// prefers one without a drain request. Copies add at most a quarter, or one, to a node's replicas, which bounds its
+// memory. A copy that cannot load is replaced once, so that a damaged shard does not spread over the cluster.
+func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targetRule, limit float64) (target *Node) {
+	extraCount := len(p.replicas[shard.Key]) - shard.ReplicaCount
+	if shard.Superseded || extraCount < 0 || extraCount > 1 || len(p.copyHolders[shard]) > 0 {
+		return nil
+	}
+	lowest, remainingSpeed := limit, p.settled.sumSpeeds(shard, stopped)
+	for _, node := range p.nodes {
+		utilization := max(p.settled.getUtilization(node), p.current.getUtilization(node)) +
+			1/(remainingSpeed+node.getSpeed(shard))/node.CoreCount
+		isBetter := utilization < lowest
+		if target != nil && target.DrainRequested != node.DrainRequested {
+			isBetter = utilization < limit && target.DrainRequested
+		}
+		if isBetter && p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) &&
+			node.Reads.Covers(&shard.Versions) && !slices.Contains(p.replicas[shard.Key], node.ID) &&
+			p.admitsTarget(rule, node) {
+			target, lowest = node, utilization
+		}
+	}
+	return target
+}

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopyGoesOnlyToANodeThatServesAndIsNotAboutToRestart(t *testing.T) {
+	otherKey := ShardKey{CollectionID: 2}
+	for _, test := range []struct {
+		name string
+		// C and D hold a second shard. C is idle, and D busier.
+		nodes                   []string
+		isLoading               bool
+		granted, expectedTarget string
+	}{
+		{"the idle node", []string{"Asd", "Bs", "C", "D"}, false, "", "C"},
+		{"not a loading node", []string{"Asd", "Bs", "C", "D"}, true, "", "D"},
+		{"not a node that gets its permit", []string{"Asd", "Bs", "Cd", "D"}, false, "C", "D"},
+		{"a restart is awaited if the others wait too", []string{"Asd", "Bsd", "Cd", "Dd"}, false, "C", ""},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			nodes := parseNodes(CapabilityQuery, test.nodes...)
+			for index := range nodes {
+				nodes[index].CoreCount = 10
+			}
+			nodes[2].Serving[otherKey], nodes[3].Serving[otherKey], nodes[3].BackgroundCores = !test.isLoading, true, 1
+			shards := []Shard{{Key: firstKey, ReplicaCount: 2, ReadCores: 9}, {Key: otherKey, ReplicaCount: 2}}
+			plan := PlanDrains(nodes, shards, Replicas{firstKey: {"A", "B"}, otherKey: {"C", "D"}}, nil)
+			require.Equal(t, test.granted, strings.Join(plan.Granted, ""))
+			require.Equal(t, test.expectedTarget, plan.Copies[firstKey])
+		})
+	}
+}
+
+func TestHolderOfALoadingCopyRestartsAfterTheNodeThatWaitsForIt(t *testing.T) {
+	nodes := parseNodes(CapabilityQuery, "Cd", "Asd", "Bs")
+	for index := range nodes {
+		nodes[index].CoreCount = 10
+	}
+	shards := []Shard{{Key: firstKey, ReplicaCount: 2, ReadCores: 12}}
+	plan := PlanDrains(nodes, shards, Replicas{firstKey: {"A", "B", "C"}}, nil)
+	require.Empty(t, plan.Granted)
+	require.Equal(t, "it holds a temporary replica for the restart of A", plan.Blockers["C"])
+}
+
+// Each round grants the permits, and finishes their restarts and the loads.
+func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
+	finishedCount := 0
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			m := newModel(t, 2+random.IntN(12), 1+random.IntN(40), 1+random.IntN(4), getEqualSize)
+			m.runUntilStable()
+			before, meanUtilization := m.replicas, 0.7*random.Float64()
+			for index := range m.nodes {
+				m.nodes[index].DrainRequested = true
+			}
+			for round := 0; slices.ContainsFunc(m.nodes, func(node Node) bool { return node.DrainRequested }); round++ {
+				require.Less(t, round, 2*len(m.nodes)+len(m.shards))
+				m.runUntilStable()
+				startPeak := m.spreadSearches(meanUtilization)
+				plan := PlanDrains(m.nodes, m.shards, m.replicas, nil)
+				if len(plan.Granted)+len(plan.Copies) == 0 {
+					require.Contains(t, fmt.Sprint(plan.Blockers), "lacks the cores")
+					return
+				}
+				for key, nodeID := range plan.Copies {
+					m.replicas[key] = append(m.replicas[key], nodeID)
+				}
+				for _, id := range plan.Granted {
+					m.getNode(id).Permitted = true
+				}
+				require.LessOrEqual(t, m.spreadSearches(meanUtilization),
+					max(saturatedUtilization, startPeak+minUtilizationDecrease))
+				for _, id := range plan.Granted {
+					m.getNode(id).Permitted, m.getNode(id).DrainRequested = false, false
+				}
+			}
+			m.runUntilStable()
+			require.Equal(t, before, m.replicas)
+			finishedCount++
+		})
+	}
+	t.Log(finishedCount)
+	require.Greater(t, finishedCount, 200)
+}
