@@ -132,7 +132,7 @@ func (a *Auditor) replayRows(
 		stored := slices.DeleteFunc(slices.Clone(contents.GetSegments()), func(segment *seguepb.Segment) bool {
 			return segment.GetDeletesAppliedSequence() <= from
 		})
-		flush := &seguepb.FlushTask{EndSequence: min(from+maxReplayChunkCount, end), OmitsStoredRows: true}
+		flush := &seguepb.FlushTask{EndSequence: min(from+maxReplayChunkCount, end), OmitsStoredRows: len(stored) > 0}
 		result, err := a.runner.RunTask(ctx, &seguepb.Task{
 			Collection: collection, Shard: shard, TargetSegmentBytes: a.segmentBytes,
 			Inputs:    &seguepb.ShardContents{Segments: stored, FlushSequence: from},

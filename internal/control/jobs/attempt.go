@@ -117,7 +117,11 @@ func (r *Runner) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.Task
 		capability = node.CapabilityFlush
 	}
 	err := r.cluster.WaitUntil(ctx, func() (bool, error) {
-		worker = r.Pool.SelectWorker(WorkerRequest{Capability: capability, Inputs: task.GetInputs()})
+		request, err := r.Pool.buildRequest(capability, task)
+		if err != nil {
+			return false, err
+		}
+		worker = r.Pool.SelectWorker(request)
 		if worker != nil {
 			slot = r.Pool.acquireSlot(worker, task, false)
 			task.AttemptId, task.WriteGeneration = catalog.NewAttemptID(r.cluster.Mirror.Epoch()), r.Pool.Generation
