@@ -56,7 +56,9 @@ type KubernetesPlatform struct {
 
 // kubernetesObject has the fields of a StatefulSet, a pod or a ControllerRevision that a rollout reads.
 type kubernetesObject struct {
-	Kind     string
+	Kind string
+	// Revision orders the ControllerRevisions of a StatefulSet by their last use as its template.
+	Revision int
 	Metadata struct {
 		Name, Namespace, UID, DeletionTimestamp string
 		CreationTimestamp                       time.Time
@@ -133,13 +135,19 @@ func (p *KubernetesPlatform) findPod(name string) kubernetesObject {
 
 func (p *KubernetesPlatform) runKubectl(ctx context.Context, input string, arguments ...string) ([]byte, error) {
 	flags := []string{"--namespace=" + p.config.Namespace, "--context=" + p.config.Context}
-	command := exec.CommandContext(ctx, "kubectl", append(flags, arguments...)...)
+	return runProgram(ctx, "kubectl", input, flags, arguments...)
+}
+
+// runProgram returns the program's output. Its error omits flags.
+func runProgram(ctx context.Context, program, input string, flags []string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, program, append(flags, arguments...)...)
 	var errorOutput bytes.Buffer
 	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
 	output, err := command.Output()
 	if err != nil {
 		return nil, fmt.Errorf(
-			"kubectl %s: %w: %s",
+			"%s %s: %w: %s",
+			program,
 			strings.Join(arguments, " "),
 			err,
 			bytes.TrimSpace(errorOutput.Bytes()),
