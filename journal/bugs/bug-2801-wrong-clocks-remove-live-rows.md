@@ -11,3 +11,6 @@
 **Tests.** `TestJumpOfEveryClockRemovesNoLiveRow`, `TestJumpOfEveryClockPurgesNoCollectionEarly`, `TestElapsedTimeIsNeverOverestimated`. No process with a wrong clock was run: Go reads the clock without libc.
 
 **Cost.** One call per node, and one etcd write, every 2 s.
+
+**Regression.** After most clocks had been ahead for longer than a TTL, new rows expired late by their whole error. Since 0.8.0 the stored clock gains at most 10% after a gap, as in 0.6.0.
+`TestExpiryClockGainsATenthAtMostWhileMostClocksAreAhead` shows that, and `TestKnownBugRowsExpireLateAfterMostClocksWereAhead` the remaining tenth.

@@ -30,11 +30,24 @@ A proxy of 0.6.0 stamps by its own clock, at least with the stored expiry clock.
 The earlier rate limit therefore applies while any proxy sends no readings. A term grants each clock one interval at its start.
 The first version also granted that to a TTL that had just been set, so a leader whose clock was ahead could remove live rows if the TTL was lowered at once. A stricter test found that.
 
+## Clocks that are ahead for longer than a TTL
+
+In 0.7.0 the stored clock followed them one TTL after the gap. It cannot step back, because its cutoff has removed rows, and proxies stamp no row below it. So after the correction new rows expired late by the whole error.
+An independent tester (a model) saw that on a build with a patched clock. 0.6.0's cap of 10% had bounded it.
+
+| Option | Result |
+| --- | --- |
+| Let the stored clock run on while the cluster time is below it | Rejected by reasoning: a proxy without routing would stamp rows below the cutoff, and so lose them. |
+| An offset per collection, which proxies add to the cluster time | Rejected by reasoning: if the step back was the error, its correction hides live rows until every proxy has dropped the offset. |
+| The lower of the computed clock and the cap of 10%, for ten times a gap's length | Chosen. In a simulation with a TTL of 20 s and clocks a day ahead for 2 minutes, new rows are late by under 12 s instead of a day. |
+
+The computed clock still keeps the catch-up from removing a live row, and a change of the TTL still uses it without the cap, so no expired row returns. The cost is storage: after a real step or outage,
+expired rows are hidden on time, but removed late for ten times its length. A right step ahead and a wrong one look equal until the correction, so any rule that ever follows the first also follows the second.
+
 ## What remains
 
 - If most clocks are wrong, reads are wrong while they are. Nothing else in the cluster knows the time.
-- If they are ahead for longer than a TTL, the stored clock follows them. After their correction, new rows are stamped with it, and expire late by that error. 0.6.0's cap of 10% prevented this, by reading.
-  An independent tester (a model) saw it once on a build with a patched clock; no live row was lost.
+- If they are ahead for longer than a TTL, the stored clock gains a tenth of the further time, and all of the error if the TTL is changed. New rows expire that much late after the correction.
 - An outage of every coordinator equals a jump of every clock during their restart. As in 0.6.0, two intervals of it are trusted at once and the rest at 10%, so such a jump removes older rows that much early unless it is corrected.
   Until a real outage is trusted, rows return if the TTL is raised.
 - After a rollback to 0.6.0 and another upgrade, the time in between is a gap unless a TTL was in force. That delays purges by at most one retention.

@@ -68,3 +68,11 @@ func SubtractElapsed(now *seguepb.ClusterTime, duration, trustedOutage time.Dura
 	}
 	return unixMs
 }
+
+// HasRecentGap reports whether a gap has ended less than ten times its duration before now. Until then a clock that
+// gains 10% has not caught up with it, and a correction of the wall clocks may still undo it.
+func HasRecentGap(now *seguepb.ClusterTime) bool {
+	return slices.ContainsFunc(now.GetGaps(), func(gap *seguepb.ClockGap) bool {
+		return (now.GetUnixMs()-gap.GetEndUnixMs())/10 < gap.GetDurationMs()
+	})
+}

@@ -73,9 +73,15 @@ func (c *expiryClocks) startExpiryClock(collectionID uint64, readingsMs []int64)
 	c.storeReadingLocked(collectionID, slices.Min(readingsMs))
 }
 
+// isPeriodicAdvanceLimited is hasUnsynchronizedProxy, and also applies after a gap. No stored clock can step back, so
+// one that had followed wrong wall clocks would delay the expiry of the rows that are written after their correction.
+func (c *expiryClocks) isPeriodicAdvanceLimited() bool {
+	return c.hasUnsynchronizedProxy() || clustertime.HasRecentGap(c.clock.ReadTime())
+}
+
 // listDueCollections returns the collections whose stored clock is an interval behind. That includes dropped ones.
 func (c *expiryClocks) listDueCollections(mirror *catalog.Mirror) (collectionIDs []uint64) {
-	isLimited, startTime := c.hasUnsynchronizedProxy(), time.Now()
+	isLimited, startTime := c.isPeriodicAdvanceLimited(), time.Now()
 	for _, collectionID := range mirror.GetDirectory().GetCollections() {
 		record := mirror.GetCollection(collectionID)
 		if record.GetSchema().GetTtlSeconds() > 0 && schema.IsExpiryDue(record, c.readExpiryClock(record, isLimited)) {
@@ -153,7 +159,7 @@ func (e *catalogEditor) advanceExpiry(ctx context.Context, collectionID uint64) 
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
-	isLimited := e.expiry.hasUnsynchronizedProxy()
+	isLimited := e.expiry.isPeriodicAdvanceLimited()
 	_, err := e.mirror.UpdateCollection(ctx, collectionID, func(record *seguepb.CollectionRecord) error {
 		if record.GetSchema().GetTtlSeconds() == 0 {
 			return catalog.ErrUnchanged
