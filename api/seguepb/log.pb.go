@@ -1008,8 +1008,10 @@ type AppendStatus struct {
 	DamagedSequence uint64 `protobuf:"varint,10,opt,name=damaged_sequence,json=damagedSequence,proto3" json:"damaged_sequence,omitempty"`
 	// Unless it is 0, the log is busy, and the owner asks for an AppendBatch at each multiple of this Unix time.
 	BatchIntervalMs uint32 `protobuf:"varint,11,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The owner refuses records that are newer than its gate. Releases up to 0.7.0 do not state it.
+	ChecksVersions bool `protobuf:"varint,12,opt,name=checks_versions,json=checksVersions,proto3" json:"checks_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendStatus) Reset() {
@@ -1075,6 +1077,13 @@ func (x *AppendStatus) GetBatchIntervalMs() uint32 {
 		return x.BatchIntervalMs
 	}
 	return 0
+}
+
+func (x *AppendStatus) GetChecksVersions() bool {
+	if x != nil {
+		return x.ChecksVersions
+	}
+	return false
 }
 
 type LogSelector struct {
@@ -2041,14 +2050,15 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2\x13.segue.AppendResultR\aresults\"W\n" +
 	"\fAppendResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x121\n" +
-	"\bresponse\x18\x02 \x01(\v2\x15.segue.AppendResponseR\bresponse\"\xd6\x01\n" +
+	"\bresponse\x18\x02 \x01(\v2\x15.segue.AppendResponseR\bresponse\"\xff\x01\n" +
 	"\fAppendStatus\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12\"\n" +
 	"\fbackpressure\x18\x02 \x01(\bR\fbackpressure\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.segue.AppendTokenR\x05token\x12)\n" +
 	"\x10damaged_sequence\x18\n" +
 	" \x01(\x04R\x0fdamagedSequence\x12*\n" +
-	"\x11batch_interval_ms\x18\v \x01(\rR\x0fbatchIntervalMs\"Z\n" +
+	"\x11batch_interval_ms\x18\v \x01(\rR\x0fbatchIntervalMs\x12'\n" +
+	"\x0fchecks_versions\x18\f \x01(\bR\x0echecksVersions\"Z\n" +
 	"\vLogSelector\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12&\n" +
 	"\x05range\x18\x02 \x01(\v2\x10.segue.HashRangeR\x05range\"x\n" +
