@@ -20,7 +20,25 @@ func (n *queryNode) canStartMove() bool {
 	return n.incomingMoves < maxIncomingMoves && n.canStartLoad()
 }
 
-func (n *queryNode) isBusy() bool { return n.UsedCores > busyUtilization*n.GetAvailableCores() }
+func (n *queryNode) isBusy() bool {
+	return n.servesAlone || n.UsedCores > busyUtilization*n.GetAvailableCores()
+}
+
+// markOnlyServingHolder sets servesAlone if one holder has taken the reads of the shard's other replicas.
+func (s *shardPlan) markOnlyServingHolder() {
+	var serving *queryNode
+	for _, holder := range s.holders {
+		if holder.IsAvailable() && holder.Serving[s.Key] {
+			if serving != nil {
+				return
+			}
+			serving = holder
+		}
+	}
+	if serving != nil && s.ReplicaCount > 1 {
+		serving.servesAlone = true
+	}
+}
 
 // isServed reports whether a holder that is not about to stop answers the shard's reads.
 func (s *shardPlan) isServed() bool {

@@ -55,3 +55,30 @@ func TestALostReplicaAvoidsABusyNode(t *testing.T) {
 	m.runStep()
 	require.Equal(t, []int{1, 1, 1, 2, 1}, m.listReplicaCounts())
 }
+
+func TestLostReplicasAvoidTheNodesThatServeAShardAlone(t *testing.T) {
+	m := newModel(t, 12, 6, 2, getEqualSize)
+	m.runUntilStable()
+	var lostIDs, aloneIDs []string
+	for _, shard := range m.shards[:4] {
+		lostIDs, aloneIDs = append(lostIDs, m.replicas[shard.Key][0]), append(aloneIDs, m.replicas[shard.Key][1])
+	}
+	m.nodes = slices.DeleteFunc(m.nodes, func(node Node) bool { return slices.Contains(lostIDs, node.ID) })
+	m.runStep()
+	for _, shard := range m.shards[:4] {
+		require.Len(t, m.replicas[shard.Key], 2)
+		require.NotContains(t, aloneIDs, m.replicas[shard.Key][1])
+	}
+}
+
+func TestALostReplicaAvoidsANodeThatLosesMostOfItsCores(t *testing.T) {
+	m := newModel(t, 6, 3, 2, getEqualSize)
+	m.runUntilStable()
+	m.nodes = m.nodes[1:]
+	for index := range m.nodes {
+		m.nodes[index].CoreCount, m.nodes[index].UsedCores, m.nodes[index].AvailableCores = 4, 1, 1.5
+	}
+	m.nodes[3].AvailableCores = 4
+	m.runStep()
+	require.Equal(t, []int{1, 1, 1, 2, 1}, m.listReplicaCounts())
+}

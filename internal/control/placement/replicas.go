@@ -16,6 +16,8 @@ type queryNode struct {
 	incomingMoves int
 	// loadingBytes is the size of the assigned replicas that the node has not loaded yet.
 	loadingBytes uint64
+	// servesAlone marks the only serving holder of a shard with several replicas. Its searches have no other node.
+	servesAlone bool
 	// evacuating marks a node whose only copy of a shard is being loaded elsewhere for its restart.
 	evacuating bool
 }
@@ -113,6 +115,7 @@ func newReplicaPlanner(nodes []Node, shards []Shard, current Replicas) *replicaP
 				appendHolder(shard, node)
 			}
 		}
+		shard.markOnlyServingHolder()
 		totalLoad += shard.weight * uint64(shard.ReplicaCount)
 		planner.shards = append(planner.shards, shard)
 		planner.shardsByKey[shard.Key] = shard
