@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
+	"syscall"
 )
 
 const (
@@ -56,6 +57,12 @@ func (b *Budget) ReadEvictableLimits() EvictableLimits {
 		limits.GrowthBytes = 0
 	}
 	return limits
+}
+
+// HasMappingLimit reports whether RLIMIT_DATA bounds the writable mappings of the process.
+func HasMappingLimit() bool {
+	var limit syscall.Rlimit
+	return syscall.Getrlimit(syscall.RLIMIT_DATA, &limit) != nil || limit.Cur < math.MaxInt64
 }
 
 // applyPool gets the anonymous memory of this process as ownBytes, and the evictable part of that as heldBytes.

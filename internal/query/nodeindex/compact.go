@@ -7,6 +7,7 @@ import (
 
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
+	"github.com/segue-db/segue/internal/query/shard"
 )
 
 // Building a compact row takes about as long as it saves for two candidates of a long search. Short searches gain too
@@ -55,7 +56,7 @@ func (b *Binding) RecordCandidates(count int) {
 func (m *Merged) updateCompactRows(ctx context.Context, needed *needs) (*Merged, error) {
 	index, result := m.Source.Index, *m
 	switch {
-	case index.HasCompactRows() == needed.hasCompactRows:
+	case index.HasCompactRows() == needed.hasCompactRows || needed.defersCodeCopies:
 		return m, nil
 	case !needed.hasCompactRows:
 		result.Source.Index = index.RemoveCompactRows()
@@ -69,10 +70,8 @@ func (m *Merged) updateCompactRows(ctx context.Context, needed *needs) (*Merged,
 	if err != nil {
 		return m, ignoreExhaustion(err)
 	}
-	for _, known := range m.members {
-		if known.rowSet != nil {
-			known.rowSet.VerifyRerankedRows(m.columnIndex, &checkpoint)
-		}
-	}
+	m.visitMembers(&checkpoint, func(rows *shard.RowSet, checkpoint *preempt.Checkpoint) {
+		rows.VerifyRerankedRows(m.columnIndex, checkpoint)
+	})
 	return &result, checkpoint.Err()
 }

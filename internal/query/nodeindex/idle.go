@@ -35,6 +35,6 @@ func (r *indexedReplica) rebuildIdleGroup() {
 	}
 	current.release()
 	if unflushedRowCount == 0 {
-		_ = r.rebuildGroup(r.ctx, math.MaxInt32) // See scheduleUpdate.
+		_ = r.rebuildGroup(r.ctx, math.MaxInt32, false) // See scheduleUpdate.
 	}
 }

@@ -7,12 +7,14 @@ package nodeindex
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -28,8 +30,6 @@ type Index struct {
 	bindMutex sync.Mutex
 	// urgentCount is the number of unfinished updates for new uses.
 	urgentCount atomic.Int32
-	// startingCount is the number of replicas that wait for their first update.
-	startingCount atomic.Int32
 
 	// mutex guards replicas and their groupID. No other lock is taken while it is held.
 	mutex    sync.Mutex
@@ -48,13 +48,21 @@ type indexedReplica struct {
 	// ctx is the context of the background work.
 	ctx                                    context.Context
 	isUpdateScheduled, isIndexingUnflushed atomic.Bool
+	// pool is shard.Config.Pool. isStarting is set from the first view until the end of its load, or with
+	// defersOptionalWork until Update.
+	pool               *preempt.Pool
+	defersOptionalWork bool
+	isStarting         atomic.Bool
 	// idleTimer calls rebuildIdleGroup.
 	idleTimer atomic.Pointer[time.Timer]
 }
 
 // NewReplica is shard.NewReplica for a replica of the index. Its background work runs under ctx.
 func (x *Index) NewReplica(ctx context.Context, config shard.Config) (*shard.Replica, error) {
-	r := &indexedReplica{index: x, ctx: ctx}
+	if config.Pool == nil {
+		config.Pool = preempt.NewPool(func() int { return runtime.GOMAXPROCS(0) / 2 })
+	}
+	r := &indexedReplica{index: x, ctx: ctx, pool: config.Pool, defersOptionalWork: config.DefersOptionalWork}
 	config.Indexer = r
 	var err error
 	r.replica, err = shard.NewReplica(config)
@@ -102,12 +110,14 @@ func (r *indexedReplica) InstallView(ctx context.Context, next *shard.View, inst
 		r.scheduleUpdate()
 		return err
 	}
-	r.index.startingCount.Add(1)
-	defer r.index.startingCount.Add(-1)
+	r.isStarting.Store(true)
+	if !r.defersOptionalWork {
+		defer r.isStarting.Store(false)
+	}
 	if err := install(&Binding{index: r.index}); err != nil {
 		return err
 	}
-	// A restarted replica takes its full share of the searches as soon as it serves.
+	// Without merged and scalar indexes, a search costs many times more.
 	return r.updateGroup(ctx)
 }
 

@@ -173,9 +173,9 @@ func (m *Merged) completeTable(ctx context.Context, set *partSet, needed *needs)
 
 // verifyInputs fails the replica of each member in which ivf.MergeIndexes has read damaged codes or vectors.
 func (m *Merged) verifyInputs(checkpoint *preempt.Checkpoint) error {
-	for _, known := range m.members {
-		known.rowSet.VerifyIndex(m.columnIndex, checkpoint)
-	}
+	m.visitMembers(checkpoint, func(rows *shard.RowSet, checkpoint *preempt.Checkpoint) {
+		rows.VerifyIndex(m.columnIndex, checkpoint)
+	})
 	if m.Source.Index.CountRegionRows() > 0 {
 		m.verifyColumn(m.columnIndex, checkpoint)
 	}
@@ -184,11 +184,20 @@ func (m *Merged) verifyInputs(checkpoint *preempt.Checkpoint) error {
 
 // verifyColumn fails the replica of each member whose values of a column are damaged.
 func (m *Merged) verifyColumn(columnIndex int, checkpoint *preempt.Checkpoint) {
-	for _, known := range m.members {
-		if known.rowSet != nil {
-			known.rowSet.VerifyColumn(columnIndex, checkpoint)
+	m.visitMembers(checkpoint, func(rows *shard.RowSet, checkpoint *preempt.Checkpoint) {
+		rows.VerifyColumn(columnIndex, checkpoint)
+	})
+}
+
+// visitMembers calls visit, possibly concurrently, for each member that has not left.
+func (m *Merged) visitMembers(checkpoint *preempt.Checkpoint, visit func(*shard.RowSet, *preempt.Checkpoint)) {
+	checkpoint.RunRanges(len(m.members), func(start, end int, checkpoint *preempt.Checkpoint) {
+		for _, known := range m.members[start:end] {
+			if known.rowSet != nil {
+				visit(known.rowSet, checkpoint)
+			}
 		}
-	}
+	})
 }
 
 // prepare builds the missing scalar indexes of Table, and their ordered codes. It may run while searches use m.

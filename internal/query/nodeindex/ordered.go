@@ -22,7 +22,7 @@ func GetOrderedCodes(sketch *filter.Sketch) *ivf.OrderedCodes {
 // its scalar index.
 func (m *Merged) orderCodes(ctx context.Context, needed *needs) error {
 	index, checkpoint, totalBytes := m.Source.Index, preempt.NewCheckpoint(ctx), 0
-	if !index.CanOrderCodes() {
+	if needed.defersCodeCopies || !index.CanOrderCodes() {
 		return nil
 	}
 	type sortedField struct {

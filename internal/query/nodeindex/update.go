@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/preempt"
@@ -13,12 +14,13 @@ import (
 // A merged index is rebuilt, with all smaller ones, if those and its dead rows exceed 1/staleRowRatio of their rows.
 const staleRowRatio = 10
 
-// Update returns when replica has the structures of all uses so far. A replica does the same in its first load, and
-// in the background after each other load and each new use.
+// Update returns when replica has the structures of all uses so far. A replica does the same in the background after
+// each later load and each new use. So does its first load, but with shard.Config.DefersOptionalWork it omits the ordered
+// codes and the compact rows until this call.
 func (x *Index) Update(ctx context.Context, replica *shard.Replica) error {
 	for _, r := range x.listReplicas() {
 		if r.replica == replica {
-			return r.updateGroup(ctx)
+			return r.rebuildGroup(ctx, staleRowRatio, true)
 		}
 	}
 	return shard.ErrNotLoaded
@@ -70,16 +72,20 @@ func (r *indexedReplica) scheduleUpdate() {
 }
 
 func (r *indexedReplica) updateGroup(ctx context.Context) error {
-	return r.rebuildGroup(ctx, staleRowRatio)
+	return r.rebuildGroup(ctx, staleRowRatio, false)
 }
 
 // rebuildGroup builds without bindMutex, so that loads continue. ratio has the meaning of staleRowRatio.
-func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
+// isAwaited is set for Update.
+func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int, isAwaited bool) error {
 	x := r.index
 	ctx = x.wrapContext(ctx)
 	x.updateMutex.Lock()
 	defer x.updateMutex.Unlock()
 	r.isUpdateScheduled.Store(false)
+	if isAwaited {
+		r.isStarting.Store(false)
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -88,13 +94,20 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	start := r.acquireGroup()
 	x.bindMutex.Unlock()
 	defer start.release()
-	if x.startingCount.Load() > 0 || x.urgentCount.Load() > 0 {
+	isStarting := slices.ContainsFunc(start.replicas, func(member *indexedReplica) bool { return member.isStarting.Load() })
+	if isStarting || isAwaited {
+		ctx = preempt.WithPool(ctx, r.pool)
+	} else if x.urgentCount.Load() > 0 {
 		ctx = preempt.WithConcurrency(ctx, start.selectConcurrency())
 	}
-	defer memory.BeginReplacement(ctx, start.estimateStaleBytes(x.uses.getNeeds(), ratio))()
+	getNeeds := x.uses.getNeeds
+	if isStarting && r.defersOptionalWork && !isAwaited {
+		getNeeds = func() *needs { return x.uses.getNeeds().deferCodeCopies() }
+	}
+	defer memory.BeginReplacement(ctx, start.estimateStaleBytes(getNeeds(), ratio))()
 	var list []*Merged
 	err := runGuarded(start.views, func() (err error) {
-		list, err = rebuildStale(ctx, start, x.uses.getNeeds(), ratio)
+		list, err = rebuildStale(ctx, start, getNeeds(), ratio)
 		return err
 	})
 	if err != nil || start.hasList(list) {
@@ -105,15 +118,15 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int) error {
 	defer x.bindMutex.Unlock()
 	current := r.acquireGroup()
 	defer current.release()
-	list, err = adaptList(ctx, list, start.views, current.views, x.uses.getNeeds())
+	list, err = adaptList(ctx, list, start.views, current.views, getNeeds())
 	if err == nil {
 		current.attachList(list, nil)
 	}
 	return err
 }
 
-// selectConcurrency returns the goroutines of an update for which a replica or a new use waits. Like its first load, that leaves
-// half of the processors to the other replicas.
+// selectConcurrency returns the goroutines of an update for which a new use waits. That leaves half of the processors
+// to the reads.
 func (g group) selectConcurrency() int {
 	// Fewer rows take about a second.
 	const minRowsPerGoroutine = 1 << 20

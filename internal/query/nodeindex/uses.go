@@ -60,6 +60,14 @@ type needs struct {
 	hasCompactRows bool
 	// undeclaredCount is the part of scalarTargets that maxScalarTargets bounds.
 	undeclaredCount int
+	// defersCodeCopies keeps the ordered codes and the compact rows that exist, and builds none.
+	defersCodeCopies bool
+}
+
+func (n *needs) deferCodeCopies() *needs {
+	result := *n
+	result.defersCodeCopies = true
+	return &result
 }
 
 func newNeeds(uses []*use) *needs {
@@ -293,7 +301,7 @@ func (l *useList) setExternalUses(declared []filter.IndexTarget, shared []*segue
 func (x *Index) ExtendSchema(collection *seguepb.Schema) { x.uses.extendSchema(collection) }
 
 // SetExternalUses sets the targets that the collection declares, and the uses that the coordinator has from all nodes.
-// A replica that loads afterwards builds their structures before LoadManifest returns.
+// A replica that loads afterwards builds their structures in LoadManifest and Update.
 func (x *Index) SetExternalUses(declared []filter.IndexTarget, shared *seguepb.FilterUses) {
 	if x.uses.setExternalUses(declared, shared.GetUses()) {
 		x.scheduleUrgentUpdates()

@@ -46,7 +46,7 @@ func TestSaturationFollowsTheRunnableThreads(t *testing.T) {
 		assert.False(t, exceedsProcessors(maxRunnableCount, processorCount))
 		assert.True(t, exceedsProcessors(maxRunnableCount+1, processorCount))
 	}
-	assert.Equal(t, runtime.GOOS == "linux", NewSaturationProbe() != nil)
+	assert.Equal(t, runtime.GOOS == "linux", NewSaturationProbe(func() int { return 0 }) != nil)
 	if hasThread := newHostProbe(func(runnableCount, _ int) bool { return runnableCount > 0 }); hasThread != nil {
 		for range 2 {
 			assert.True(t, hasThread(), "this thread is runnable")

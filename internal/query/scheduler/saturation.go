@@ -8,7 +8,17 @@ import (
 )
 
 // NewSaturationProbe returns a test of whether threads occupy most of the host's processors, or nil without Linux's /proc.
-func NewSaturationProbe() (isSaturated func() bool) { return newHostProbe(exceedsProcessors) }
+// countLoadThreads returns how many of them belong to the first loads of this process.
+func NewSaturationProbe(countLoadThreads func() int) (isSaturated func() bool) {
+	return newHostProbe(func(runnableCount, processorCount int) bool {
+		return isSaturatedByOthers(runnableCount, countLoadThreads(), processorCount)
+	})
+}
+
+// isSaturatedByOthers is false if the loads have most of the runnable threads, as on a machine that runs only their node.
+func isSaturatedByOthers(runnableCount, loadThreadCount, processorCount int) bool {
+	return exceedsProcessors(runnableCount, processorCount) && runnableCount > 2*loadThreadCount
+}
 
 // NewOversubscriptionProbe is NewSaturationProbe for a host with more runnable threads than processors.
 func NewOversubscriptionProbe() (isOversubscribed func() bool) {

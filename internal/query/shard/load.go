@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,6 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
@@ -105,18 +104,28 @@ func (l *loader) getSchema() *seguepb.Schema { return l.next.definition.GetSchem
 
 func (l *loader) getFlushSequence() uint64 { return l.next.manifest.GetContents().GetFlushSequence() }
 
-// getConcurrency leaves most processors to searches. While every processor is busy, the Go runtime
-// polls the network only each 10 ms, and all replicas of a shard load at the same time.
-func (l *loader) getConcurrency() int {
+// wrapContext leaves most processors to searches, unless this is the first load. While every processor is busy, the Go
+// runtime polls the network only each 10 ms, and all replicas of a shard load a later manifest at the same time.
+func (l *loader) wrapContext(ctx context.Context) context.Context {
 	if l.previous == nil {
-		return max(runtime.GOMAXPROCS(0)/2, 1)
+		return preempt.WithPool(ctx, l.config.Pool)
 	}
-	return max(runtime.GOMAXPROCS(0)/4, 1)
+	return preempt.WithConcurrency(ctx, runtime.GOMAXPROCS(0)/4)
+}
+
+// countOpenSlots returns how many files are opened at a time. Half of them may wait for the disk or the store.
+func (l *loader) countOpenSlots(ctx context.Context) int {
+	if pool := preempt.GetPool(l.wrapContext(ctx)); pool != nil {
+		return 2 * max(pool.GetLimit(), 1)
+	}
+	return 2
 }
 
 func (l *loader) load(ctx context.Context) error {
 	var previousFiles *fileSet
-	if l.start != nil {
+	if l.start == nil {
+		ctx = l.wrapContext(ctx)
+	} else {
 		previousFiles = l.start.files
 		if loaded := l.start.manifest.GetContents().GetFlushSequence(); l.getFlushSequence() < loaded {
 			return format.NewCorruptError(
@@ -136,7 +145,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	openContext := filecache.AllowDeferredVerification(ctx)
-	l.next.files, err = openFileSet(openContext, l.files, references, previousFiles, 2*l.getConcurrency())
+	l.next.files, err = openFileSet(openContext, l.files, references, previousFiles, l.countOpenSlots(ctx))
 	if err != nil {
 		return err
 	}
@@ -321,20 +330,16 @@ func (l *loader) loadSegments(ctx context.Context) error {
 
 // forEachSegment runs job concurrently for the index of each segment of the next manifest.
 func (l *loader) forEachSegment(ctx context.Context, job func(ctx context.Context, index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(l.getConcurrency())
-	for index, metadata := range l.next.manifest.GetContents().GetSegments() {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := l.runGuarded(func() error { return job(ctx, index) }); err != nil {
-				return fmt.Errorf("segment %s: %w", metadata.GetId(), err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	checkpoint, segments := preempt.NewCheckpoint(l.wrapContext(ctx)), l.next.manifest.GetContents().GetSegments()
+	return checkpoint.RunJobs(len(segments), func(index int, _ *preempt.Checkpoint) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := l.runGuarded(func() error { return job(ctx, index) }); err != nil {
+			return fmt.Errorf("segment %s: %w", segments[index].GetId(), err)
+		}
+		return nil
+	})
 }
 
 // loadSegment opens a segment, without the deletes of its tombstones.
@@ -349,14 +354,19 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	if err != nil {
 		return result, err
 	}
-	l.copySearchedRanges(ctx, result.openSegment)
+	if l.start != nil {
+		l.copySearchedRanges(ctx, result.openSegment, l.start)
+	}
 	if err := l.indexTerms(ctx, result.openSegment); err != nil {
 		return result, err
 	}
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err
 	}
-	l.advisePaging(ctx, result)
+	if l.start != nil || !l.config.DefersOptionalWork {
+		l.advisePaging(ctx, result, &l.next.version)
+		requestHugeHeapPages(result, &l.next.version)
+	}
 	result.deleteRowsOutside(l.config.Shard.GetRange())
 	result.deleteRemovedRows(result.deletes, schema.ListRemovalRules(l.next.definition, nil), 0)
 	return result, nil
@@ -381,13 +391,15 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 		return err
 	})
 	// The tombstones and the key index have used the keys, also of the segments that were already open.
-	for _, segment := range l.next.segments {
-		segment.VerifyColumn(0, &checkpoint)
-	}
+	checkpoint.RunRanges(len(l.next.segments), func(start, end int, checkpoint *preempt.Checkpoint) {
+		for _, segment := range l.next.segments[start:end] {
+			segment.VerifyColumn(0, checkpoint)
+		}
+	})
 	if errors.Is(err, keyindex.ErrDuplicateKey) {
 		return format.NewCorruptError(format.KindSegment, "%v", err)
 	}
-	return err
+	return cmp.Or(err, checkpoint.Err())
 }
 
 // openTombstones returns the tombstone files of source that end above appliedSequence.

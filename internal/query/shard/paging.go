@@ -27,20 +27,20 @@ func requestHugePages(ctx context.Context, data []byte) {
 }
 
 // advisePaging tells the kernel how searches read the parts of a new segment that are not resident.
-func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
+func (r *Replica) advisePaging(ctx context.Context, segment liveSegment, source *version) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if !areResident(segment.ranges[filter.GetColumnIndex(l.getSchema(), reference.GetFieldId())].index) {
-			requestHugePages(ctx, l.next.files.getData(reference.GetFile()))
+		if !areResident(segment.ranges[filter.GetColumnIndex(source.definition.GetSchema(), reference.GetFieldId())].index) {
+			requestHugePages(ctx, source.files.getData(reference.GetFile()))
 		}
 	}
 	isRarelyRead := false
-	for columnIndex, source := range segment.Vectors {
-		hasRefiner := source.Index != nil && source.Index.HasRefiner()
+	for columnIndex, vectors := range segment.Vectors {
+		hasRefiner := vectors.Index != nil && vectors.Index.HasRefiner()
 		isRarelyRead = isRarelyRead || hasRefiner
 		if !segment.needsVerification(columnIndex) {
 			continue
 		}
-		for _, page := range source.Vectors.Pages {
+		for _, page := range vectors.Vectors.Pages {
 			if hasRefiner {
 				paging.MarkCold(page)
 			} else {
@@ -51,11 +51,16 @@ func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	if isRarelyRead {
 		// Advice for single pages would split the mapping at each, and let a fault on a key read vectors ahead.
 		for _, reference := range segment.metadata.GetFiles() {
-			l.next.files.byKey[reference.GetKey()].DisableReadahead()
+			source.files.byKey[reference.GetKey()].DisableReadahead()
 		}
 	}
+}
+
+// requestHugeHeapPages makes several system calls that stop the other threads. For all segments of a first load, the
+// next pass of paging.MaintainHugeHeap is cheaper.
+func requestHugeHeapPages(segment liveSegment, source *version) {
 	var shardRows uint64
-	for _, metadata := range l.next.manifest.GetContents().GetSegments() {
+	for _, metadata := range source.manifest.GetContents().GetSegments() {
 		shardRows += metadata.GetRowCount()
 	}
 	if shardRows < MinHugeHeapRows {
@@ -64,9 +69,9 @@ func (l *loader) advisePaging(ctx context.Context, segment liveSegment) {
 	bitmap := segment.deletes.bitmap
 	paging.RequestHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(bitmap))), 8*len(bitmap)))
 	segment.Table.VisitIndexMemory(paging.RequestHugePages)
-	for _, source := range segment.Vectors {
-		if source.Index != nil {
-			source.Index.VisitMemory(paging.RequestHugePages)
+	for _, vectors := range segment.Vectors {
+		if vectors.Index != nil {
+			vectors.Index.VisitMemory(paging.RequestHugePages)
 		}
 	}
 }

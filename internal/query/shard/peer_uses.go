@@ -6,8 +6,8 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// The replicas of a collection share which columns searches use, so that a first load makes those resident before the
-// replica serves. See journal/search/restart-cost.md.
+// The replicas of a collection share which columns searches use, so that a new replica makes those resident before
+// it is complete. See journal/search/restart-cost.md.
 const (
 	residentColumn = seguepb.FilterStructure_FILTER_STRUCTURE_RESIDENT_COLUMN
 	// A shared use time is a multiple of useTimeStep, so that it rarely changes a directive.
@@ -16,14 +16,8 @@ const (
 	sharedUseTimeout = 10 * time.Minute
 )
 
-// SetSharedUses sets the uses that the coordinator has from all nodes. If isUnserved is set, no peer answers the
-// reads meanwhile, so a load does not wait for the copies of their columns.
-func (r *Replica) SetSharedUses(shared *seguepb.FilterUses, isUnserved bool) {
-	if isUnserved {
-		shared = nil
-	}
-	r.sharedUses.Store(shared)
-}
+// SetSharedUses sets the uses that the coordinator has from all nodes.
+func (r *Replica) SetSharedUses(shared *seguepb.FilterUses) { r.sharedUses.Store(shared) }
 
 // getPeerUseTime returns at most the time at which a search of any node has last used a field.
 func (r *Replica) getPeerUseTime(fieldID uint32) time.Time {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/record"
@@ -43,6 +44,11 @@ type Config struct {
 	Indexer   Indexer
 	// Views is shared by the replicas of a node. If it is nil, the replica has its own.
 	Views *ViewCache
+	// Pool has the goroutines of the first loads of a node's replicas. If it is nil, a first load has one goroutine.
+	Pool *preempt.Pool
+	// If DefersOptionalWork is set, the first load omits what only makes reads cheaper. The caller then calls
+	// PrepareSegments, and updates the Indexer.
+	DefersOptionalWork bool
 }
 
 // Indexer derives search structures from the rows of a replica.
@@ -64,6 +70,8 @@ type Replica struct {
 	files  *filecache.Group
 	// view is nil before the first load and after Close.
 	view atomic.Pointer[View]
+	// firstView is closed when view is first set.
+	firstView chan struct{}
 
 	sharedUses atomic.Pointer[seguepb.FilterUses]
 
@@ -96,7 +104,7 @@ func NewReplica(config Config) (*Replica, error) {
 		config.Views = NewViewCache(func() int { return minRetainedBytes })
 	}
 	r := &Replica{
-		config: config, files: filecache.NewGroup(config.Files, config.OnDamage),
+		config: config, files: filecache.NewGroup(config.Files, config.OnDamage), firstView: make(chan struct{}),
 		latestDefinition: &seguepb.CollectionRecord{Schema: config.Schema},
 	}
 	config.Views.addReplica(r)
@@ -187,8 +195,13 @@ func (r *Replica) publishLocked() {
 	view := r.state.takeSnapshot(r)
 	if previous := r.view.Swap(view); previous != nil {
 		close(previous.replaced)
+	} else {
+		close(r.firstView)
 	}
 }
+
+// GetFirstViewSignal returns a channel that is closed once Apply may be called. The first load then still builds indexes.
+func (r *Replica) GetFirstViewSignal() <-chan struct{} { return r.firstView }
 
 // Attach replaces the attachment of the later views. The Indexer must not let it overlap the installation of a view.
 func (r *Replica) Attach(attachment any) {

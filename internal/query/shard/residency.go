@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/storage/filecache"
@@ -58,17 +59,36 @@ func (s *openSegment) findValueRanges(files []*filecache.File, columnIndex int) 
 		filecache.FindRanges(files, filecache.IndexPriority, locations...)...)
 }
 
-// copySearchedRanges makes a column of a new segment resident if searches use that column of the replica's segments, or
-// of its peers. One segment that is not resident would make each search record its reads of all others.
-func (l *loader) copySearchedRanges(ctx context.Context, added *openSegment) {
+// PrepareSegments follows a first load with Config.DefersOptionalWork. It copies the columns that searches use into memory, and advises the kernel
+// of the rest. Reads are right without it, and may run meanwhile.
+func (r *Replica) PrepareSegments(ctx context.Context) error {
+	view, isLoaded := r.AcquireView()
+	if !isLoaded {
+		return ErrNotLoaded
+	}
+	defer view.Release()
+	ctx = preempt.WithPool(ctx, r.config.Pool)
+	checkpoint := preempt.NewCheckpoint(ctx)
+	return checkpoint.RunJobs(len(view.segments), func(index int, _ *preempt.Checkpoint) error {
+		return r.runGuarded(func() error {
+			r.copySearchedRanges(ctx, view.segments[index].openSegment, view)
+			r.advisePaging(ctx, view.segments[index], &view.version)
+			return ctx.Err()
+		})
+	})
+}
+
+// copySearchedRanges makes a column of a new segment resident if searches use that column of the segments of view, or
+// of the replica's peers. One segment that is not resident would make each search record its reads of all others.
+func (r *Replica) copySearchedRanges(ctx context.Context, added *openSegment, view *View) {
 	for columnIndex, ranges := range added.ranges {
-		useTime := l.getPeerUseTime(added.Table.Columns[columnIndex].FieldID)
-		if l.start != nil && l.start.getUseTime(columnIndex).After(useTime) {
-			useTime = l.start.getUseTime(columnIndex)
+		useTime := r.getPeerUseTime(added.Table.Columns[columnIndex].FieldID)
+		if ownUseTime := view.getUseTime(columnIndex); ownUseTime.After(useTime) {
+			useTime = ownUseTime
 		}
-		for _, r := range ranges.listRanges() {
-			r.MarkUsed(useTime)
-			r.MakeResident(ctx)
+		for _, searched := range ranges.listRanges() {
+			searched.MarkUsed(useTime)
+			searched.MakeResident(ctx)
 		}
 	}
 }

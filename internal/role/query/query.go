@@ -21,6 +21,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/base/paging"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/format"
@@ -65,6 +66,8 @@ type component struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	scheduler *scheduler.Scheduler
+	// loadPool has the goroutines of the replicas that are not complete.
+	loadPool *preempt.Pool
 	// strongReadCount is the number of reads that wait for a read index.
 	strongReadCount atomic.Int64
 	// resultBytes has maxNodeResultBytes.
@@ -86,7 +89,8 @@ func New(env *node.Env, config Config) node.Component {
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))
-	c.scheduler.SetSaturationProbe(scheduler.NewSaturationProbe())
+	c.loadPool = preempt.NewPool(c.selectLoadConcurrency)
+	c.scheduler.SetSaturationProbe(scheduler.NewSaturationProbe(c.countLoadThreads))
 	c.scheduler.SetOversubscriptionProbe(scheduler.NewOversubscriptionProbe())
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
@@ -146,11 +150,11 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			var err error
 			background := c.scheduler.NewBackground()
 			ctx := background.WrapContext(c.budget.WrapContext(c.ctx))
+			config := shard.Config{Codebooks: c.codebooks, Views: c.views, Pool: c.loadPool, DefersOptionalWork: true}
 			held, err = startReplica(
 				ctx,
 				c.env,
-				c.codebooks,
-				c.views,
+				config,
 				c.indexes[key.collectionID].Index,
 				c.unflushed,
 				assignment,
@@ -175,8 +179,8 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			ordinal = ordinals[index]
 		}
 		held.background.SetOrdinal(ordinal)
-		held.background.SetUrgent(assignment.GetIsUnserved())
-		held.shard.SetSharedUses(assignment.GetFilterUses(), assignment.GetIsUnserved())
+		held.setUrgent(assignment.GetIsUnserved() || assignment.GetIsOverloaded())
+		held.shard.SetSharedUses(assignment.GetFilterUses())
 		held.index.SetGroup(held.shard, assignment.GetGroupId())
 		held.offerTarget(assignment.GetCollection(), assignment.GetManifest())
 		replicas[key] = held

@@ -53,22 +53,21 @@ func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
 			f.component.FillReport(report)
 			return report.GetFilterUses()[collectionID]
 		}
-		// restartReplica reports whether the keys are resident in the first view of a new replica.
-		restartReplica := func(uses *seguepb.FilterUses, isUnserved bool) (isResident bool) {
+		// restartReplica reports whether the keys are resident when a new replica begins to serve.
+		restartReplica := func(uses *seguepb.FilterUses) (isResident bool) {
 			f.component.ApplyDirective(&seguepb.NodeDirective{})
 			time.Sleep(time.Minute)
 			require.Zero(f.t, f.component.env.Cache.GetResidency().GetResidentBytes())
 			assignment := &seguepb.ReplicaAssignment{Collection: f.collection, Manifest: manifest, FilterUses: uses}
-			assignment.IsUnserved = isUnserved
 			f.component.ApplyDirective(&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{assignment}})
-			for f.getReplica().shard.GetEndSequence() == 0 {
+			for !f.getReplica().canAnswer() {
 				time.Sleep(time.Millisecond)
 			}
 			view, _ := f.getReplica().shard.AcquireView()
 			defer view.Release()
 			return view.FindResidentColumns(0)&keyColumn != 0
 		}
-		require.False(f.t, restartReplica(nil, false))
+		require.False(f.t, restartReplica(nil))
 		require.Nil(f.t, reportUses())
 
 		view, _ := f.getReplica().shard.AcquireView()
@@ -76,11 +75,10 @@ func TestFirstLoadCopiesTheColumnsThatPeersHaveSearched(t *testing.T) {
 		view.Release()
 		uses := reportUses()
 		require.Len(f.t, uses.GetUses(), 1)
-		require.False(f.t, restartReplica(uses, true), "reads wait for the load")
-		require.True(f.t, restartReplica(uses, false))
+		require.True(f.t, restartReplica(uses))
 		require.Nil(f.t, reportUses(), "a replica without searches must not extend the use")
 
 		time.Sleep(10 * time.Minute)
-		require.False(f.t, restartReplica(uses, false), "the use has expired")
+		require.False(f.t, restartReplica(uses), "the use has expired")
 	})
 }

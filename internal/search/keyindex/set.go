@@ -91,10 +91,16 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 		return empty.ReplaceMembers(members, checkpoint)
 	}
 	slices.SortFunc(next.spans, func(left, right span) int { return int(left.firstNumber) - int(right.firstNumber) })
+	retainedCount := len(next.spans)
 	for _, index := range added {
-		if err := next.addMember(index, members[index], checkpoint); err != nil {
-			return Set{}, err
-		}
+		next.addSpan(index, members[index])
+	}
+	addedSpans := next.spans[retainedCount:]
+	err := checkpoint.RunJobs(len(addedSpans), func(index int, checkpoint *preempt.Checkpoint) error {
+		return next.insertMember(&addedSpans[index], members[addedSpans[index].member], checkpoint)
+	})
+	if err != nil {
+		return Set{}, err
 	}
 	return next, nil
 }
@@ -130,16 +136,18 @@ func (s *Set) hasCapacity(rowCount, liveRowCount int) bool {
 		int(s.usage.nextNumber)+rowCount <= int(s.index.rowMask)
 }
 
-func (s *Set) addMember(index int, member Member, checkpoint *preempt.Checkpoint) error {
-	rowCount := uint32(member.Keys.Len())
-	if rowCount == 0 {
-		return nil
+// addSpan numbers the rows of member. The numbers stay used after an error, because the table keeps their entries.
+func (s *Set) addSpan(index int, member Member) {
+	if rowCount := uint32(member.Keys.Len()); rowCount > 0 {
+		s.spans = append(s.spans, span{s.usage.nextNumber, s.usage.nextNumber + rowCount, index, member.Keys})
+		s.usage.nextNumber += rowCount
+		s.usage.freeEntryCount -= member.LiveRowCount
 	}
-	added := span{s.usage.nextNumber, s.usage.nextNumber + rowCount, index, member.Keys}
-	// The numbers stay used after an error, because the table keeps their entries.
-	s.usage.nextNumber = added.endNumber
-	s.usage.freeEntryCount -= member.LiveRowCount
-	s.spans = append(s.spans, added)
+}
+
+// insertMember may run concurrently for different spans.
+func (s *Set) insertMember(added *span, member Member, checkpoint *preempt.Checkpoint) error {
+	rowCount := added.endNumber - added.firstNumber
 	var hashes [BatchSize]Hash
 	for first := uint32(0); first < rowCount; first += BatchSize {
 		if checkpoint.ShouldStop(BatchSize * 20 * time.Nanosecond) {
@@ -152,7 +160,7 @@ func (s *Set) addMember(index int, member Member, checkpoint *preempt.Checkpoint
 		}
 		for offset, hash := range batch {
 			row := first + uint32(offset)
-			if !member.IsDeleted(row) && !s.insertRow(&added, row, hash) {
+			if !member.IsDeleted(row) && !s.insertRow(added, row, hash) {
 				return fmt.Errorf("%w: row %d", ErrDuplicateKey, row)
 			}
 		}
@@ -163,17 +171,18 @@ func (s *Set) addMember(index int, member Member, checkpoint *preempt.Checkpoint
 // insertRow returns false if the span already has the key.
 func (s *Set) insertRow(added *span, row uint32, hash Hash) bool {
 	x := &s.index
-	slot, tag := x.locateSlot(hash)
-	for entry := x.slots[slot]; entry != 0; entry = x.slots[slot] {
+	for slot, tag := x.locateSlot(hash); ; slot = x.getNextSlot(slot) {
+		entry := atomic.LoadUint32(&x.slots[slot])
+		// The row that takes the slot first is of another span.
+		if entry == 0 && atomic.CompareAndSwapUint32(&x.slots[slot], 0, tag|(added.firstNumber+row+1)) {
+			return true
+		}
 		number := entry&x.rowMask - 1
-		isCandidate := entry&^x.rowMask == tag && number >= added.firstNumber
+		isCandidate := entry&^x.rowMask == tag && added.firstNumber <= number && number < added.endNumber
 		if isCandidate && bytes.Equal(added.keys.Bytes(int(number-added.firstNumber)), added.keys.Bytes(int(row))) {
 			return false
 		}
-		slot = x.getNextSlot(slot)
 	}
-	atomic.StoreUint32(&x.slots[slot], tag|(added.firstNumber+row+1))
-	return true
 }
 
 // Prefetch starts loading what AppendCandidates reads.

@@ -16,6 +16,8 @@ import (
 const (
 	// maxExtentChunks bounds the writable memory of a copy, which RLIMIT_DATA counts.
 	maxExtentChunks = 8
+	// Each extent takes the lock of the address space several times, for which concurrent copies would wait.
+	maxConcurrentExtentChunks = 64
 	// copiedPartBytes fit into the CPU cache, from which they are verified.
 	copiedPartBytes = 256 << 10
 )
@@ -50,7 +52,7 @@ func (m *mapping) setExtent(target, value *extent) {
 }
 
 // copyExtent returns a verified, read-only anonymous copy of the pages of target, which the caller must unmap.
-func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent) (_ []byte, err error) {
+func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent, isConcurrent bool) (_ []byte, err error) {
 	pages, err := mapPages(nil, len(mapped.getPages(target.firstChunk, target.endChunk)))
 	if err != nil {
 		return nil, err
@@ -60,6 +62,7 @@ func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent)
 			unmapPages(pages)
 		}
 	}(pages)
+	adviseHugePages(pages)
 	for chunk := target.firstChunk; chunk < target.endChunk; chunk++ {
 		// copyRange has yielded for the first chunk.
 		if chunk > target.firstChunk {
@@ -68,7 +71,10 @@ func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent)
 			}
 		}
 		destination := pages[(chunk-target.firstChunk)*chunkBytes:][:len(mapped.getPages(chunk, chunk+1))]
-		populatePages(pages, destination)
+		// A page fault does not wait for the lock of the address space.
+		if !isConcurrent {
+			populatePages(destination)
+		}
 		if err := recoverFault(func() error { return mapped.copyChunk(destination, chunk) }); err != nil {
 			return nil, e.markDamaged(err)
 		}

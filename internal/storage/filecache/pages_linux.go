@@ -52,11 +52,12 @@ func movePages(source, destination []byte) error {
 	return err
 }
 
-// populatePages allocates part of the anonymous mapping pages, as a huge page if possible. A system call releases its
-// processor to other goroutines while the kernel compacts memory, which a page fault would not.
-func populatePages(pages, part []byte) {
-	// Advice for a part would split the mapping, and movePages moves only one.
-	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
+// adviseHugePages takes a whole anonymous mapping. Advice for a part would split it, and movePages moves only one.
+func adviseHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_HUGEPAGE) }
+
+// populatePages allocates a part of an anonymous mapping. A system call releases its processor to other goroutines while
+// the kernel compacts memory, which a page fault would not.
+func populatePages(part []byte) {
 	_ = unix.Madvise(part, unix.MADV_POPULATE_WRITE) // Before Linux 5.14, the first writes allocate the pages.
 }
 

@@ -19,6 +19,8 @@ const canMovePages = false
 
 func movePages(_, _ []byte) error { return errors.ErrUnsupported }
 
-func populatePages(_, _ []byte) {}
+func adviseHugePages([]byte) {}
+
+func populatePages([]byte) {}
 
 func unmapPages(data []byte) { _ = unix.Munmap(data) }

@@ -39,11 +39,13 @@ type Residency struct {
 	ranges        []*Range
 	residentBytes int64
 	extentCount   int
+	// copyingBytes is the size of the extents that are being copied.
+	copyingBytes int64
 }
 
 type residencyLimiter struct {
 	readLimits func() memory.EvictableLimits
-	// copySlot serializes the copies of extents.
+	// copySlot serializes the copies of extents whose goroutines no preempt.Pool bounds.
 	copySlot chan struct{}
 }
 
@@ -171,7 +173,7 @@ func (s *Residency) evictDownToLocked(limitBytes int64) {
 // freeCapacityLocked reports whether the rest of r fits into limitBytes. It evicts ranges of a lower rank if that
 // suffices.
 func (s *Residency) freeCapacityLocked(r *Range, limitBytes int64) bool {
-	limitBytes -= r.countMissingBytes()
+	limitBytes -= r.countMissingBytes() + s.copyingBytes
 	if s.residentBytes > limitBytes {
 		rank, retained, retainedBytes := r.getRank(time.Now()), map[*extent]bool{}, int64(0)
 		for _, other := range s.listRangesLocked(func(other rankedRange) bool { return other.rank >= rank }) {
@@ -252,19 +254,25 @@ func (s *Residency) copyRange(ctx context.Context, r *Range, pauseFactor time.Du
 	if r.priority < IndexPriority && s.cache.hasMoreFilesThanMemory() {
 		return nil
 	}
+	// RLIMIT_DATA counts each running copy.
+	isConcurrent := preempt.GetPool(ctx) != nil && !memory.HasMappingLimit()
 	for !r.IsResident() && r.entry.intact.Err() == nil {
 		// A pause within the slot would delay the loads of all replicas, once for each of their small ranges.
 		if err := preempt.Yield(ctx); err != nil {
 			return err
 		}
+		slot := limiter.copySlot
+		if isConcurrent {
+			slot = make(chan struct{}, 1)
+		}
 		select {
-		case limiter.copySlot <- struct{}{}:
+		case slot <- struct{}{}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		startTime := time.Now()
-		err := s.copyNextExtent(ctx, r, limiter.readLimits())
-		<-limiter.copySlot
+		err := s.copyNextExtent(ctx, r, limiter.readLimits(), isConcurrent)
+		<-slot
 		if err != nil {
 			return err
 		}
@@ -273,17 +281,29 @@ func (s *Residency) copyRange(ctx context.Context, r *Range, pauseFactor time.Du
 	return nil
 }
 
-func (s *Residency) copyNextExtent(ctx context.Context, r *Range, limits memory.EvictableLimits) error {
-	next, err := s.planExtent(r, limits)
+func (s *Residency) copyNextExtent(ctx context.Context, r *Range, limits memory.EvictableLimits, isConcurrent bool) error {
+	maxChunkCount := maxExtentChunks
+	if isConcurrent {
+		maxChunkCount = maxConcurrentExtentChunks
+	}
+	next, err := s.planExtent(r, limits, maxChunkCount)
 	if next == nil {
 		return err
 	}
-	pages, err := r.entry.copyExtent(ctx, r.mapped, next)
+	pages, err := r.entry.copyExtent(ctx, r.mapped, next, isConcurrent)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.copyingBytes -= int64(len(r.mapped.getPages(next.firstChunk, next.endChunk)))
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	for chunk := next.firstChunk; chunk < next.endChunk; chunk++ {
+		if r.mapped.extents[chunk].Load() != nil {
+			// A concurrent copy, of this range or of one that shares the chunk, has ended first.
+			unmapPages(pages)
+			return nil
+		}
+	}
 	if r.nextChunk != next.firstChunk {
 		// The range was evicted during the copy.
 		unmapPages(pages)
@@ -301,7 +321,7 @@ func (s *Residency) copyNextExtent(ctx context.Context, r *Range, limits memory.
 }
 
 // planExtent returns the next chunks of r that are in no extent, or nil if r is resident or does not fit.
-func (s *Residency) planExtent(r *Range, limits memory.EvictableLimits) (*extent, error) {
+func (s *Residency) planExtent(r *Range, limits memory.EvictableLimits, maxChunkCount int) (*extent, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.evictDownToLocked(limits.MaxBytes)
@@ -312,9 +332,10 @@ func (s *Residency) planExtent(r *Range, limits memory.EvictableLimits) (*extent
 		return nil, errNoCapacity
 	}
 	next := &extent{firstChunk: r.nextChunk, endChunk: r.nextChunk + 1}
-	for next.endChunk < min(r.endChunk, r.nextChunk+maxExtentChunks) && r.mapped.extents[next.endChunk].Load() == nil {
+	for next.endChunk < min(r.endChunk, r.nextChunk+maxChunkCount) && r.mapped.extents[next.endChunk].Load() == nil {
 		next.endChunk++
 	}
+	s.copyingBytes += int64(len(r.mapped.getPages(next.firstChunk, next.endChunk)))
 	return next, nil
 }
 

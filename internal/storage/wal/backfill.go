@@ -66,7 +66,7 @@ func (t *term) backfillTail() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.tail.start == end {
-		t.tail.prependChunks(chunks, t.config.Clock())
+		t.tail.prependChunks(chunks)
 		t.logger.Info(
 			"loaded the chunks of earlier owners",
 			"chunk_count",

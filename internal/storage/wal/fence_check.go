@@ -20,17 +20,32 @@ func (e *ReplacedError) Error() string {
 
 // fenceCheck finds a fence at whose sequence a consumer has received another chunk.
 type fenceCheck struct {
-	// The consumer has received the chunks in [start, end).
-	start, end uint64
+	// The consumer has received the chunks in [start, end), and those in [earlierStart, earlierEnd) before it skipped to start.
+	start, end, earlierStart, earlierEnd uint64
 	// statedFence is the highest fence that a source has named. receivedFence is the highest that the consumer has got
 	// from a source which knew that it is one.
 	statedFence, receivedFence uint64
 }
 
+// moveTo sets the next sequence. A consumer that skips chunks keeps the effects of those that it has received.
+func (c *fenceCheck) moveTo(sequence uint64) {
+	switch {
+	case sequence < c.end:
+		*c = fenceCheck{start: sequence, end: sequence}
+	case sequence > c.end:
+		if c.start < c.end {
+			c.earlierStart, c.earlierEnd = c.start, c.end
+		}
+		c.start, c.end = sequence, sequence
+	}
+}
+
 // checkFence takes the sequence of a fence, or 0.
 func (c *fenceCheck) checkFence(log uint32, fenceSequence uint64) error {
 	c.statedFence = max(c.statedFence, fenceSequence)
-	if c.statedFence > c.receivedFence && c.start <= c.statedFence && c.statedFence < c.end {
+	isReceived := c.start <= c.statedFence && c.statedFence < c.end ||
+		c.earlierStart <= c.statedFence && c.statedFence < c.earlierEnd
+	if c.statedFence > c.receivedFence && isReceived {
 		return &ReplacedError{Log: log, Sequence: c.statedFence}
 	}
 	return nil

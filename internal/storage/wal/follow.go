@@ -48,9 +48,8 @@ func (c *Client) Follow(ctx context.Context, selector Selector, from uint64, del
 // longer available, a *DamagedError while the log refuses reads, and a *ReplacedError.
 func (f *Follower) Follow(ctx context.Context, from uint64, deliverBatch func(Batch) error) error {
 	c, selector := f.client, f.selector
-	if from = max(from, firstSequence); from != f.fences.end {
-		f.fences = fenceCheck{start: from, end: from}
-	}
+	from = max(from, firstSequence)
+	f.fences.moveTo(from)
 	deliver := func(batch Batch) error {
 		err := f.fences.checkFence(selector.Log, batch.fenceSequence)
 		if err == nil {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 const (
 	// tailChunkOverheadBytes approximates the memory of a tailChunk without its records.
 	tailChunkOverheadBytes = 64
-	// flushedRetention keeps a flushed chunk in memory for followers that are behind.
+	// flushedRetention keeps a chunk in memory after its flush, for followers that are behind or loading.
 	flushedRetention = 5 * time.Second
 	// One batch spans at most tailBatchChunkCount chunks, and exceeds tailBatchBytes by less than one.
 	tailBatchChunkCount = 1024
@@ -30,9 +31,10 @@ func groupSelectors(selectors ...*seguepb.LogSelector) selectorSet {
 
 type tailChunk struct {
 	// records is immutable, and in position order.
-	records     []*seguepb.LogRecord
-	byteCount   int
-	committedAt time.Duration
+	records   []*seguepb.LogRecord
+	byteCount int
+	// evictionTime is 0 until the chunk is known to be flushed.
+	evictionTime time.Duration
 	// inheritedNonce is the owner nonce of a chunk of an earlier term.
 	inheritedNonce uint64
 }
@@ -51,8 +53,8 @@ type tail struct {
 func (t *tail) getEnd() uint64 { return t.start + uint64(len(t.chunks)) }
 
 // addChunk appends a chunk, and evicts older ones while the tail exceeds limitBytes.
-func (t *tail) addChunk(records []*seguepb.LogRecord, now time.Duration, limitBytes int) {
-	added := tailChunk{records: records, byteCount: tailChunkOverheadBytes + getRecordsSize(records), committedAt: now}
+func (t *tail) addChunk(records []*seguepb.LogRecord, limitBytes int) {
+	added := tailChunk{records: records, byteCount: tailChunkOverheadBytes + getRecordsSize(records)}
 	t.chunks = append(t.chunks, added)
 	t.byteCount += added.byteCount
 	for t.byteCount > limitBytes && len(t.chunks) > 1 {
@@ -61,9 +63,8 @@ func (t *tail) addChunk(records []*seguepb.LogRecord, now time.Duration, limitBy
 }
 
 // prependChunks adds chunks that end at start. No chunk may have been evicted.
-func (t *tail) prependChunks(chunks []tailChunk, now time.Duration) {
+func (t *tail) prependChunks(chunks []tailChunk) {
 	for i := range chunks {
-		chunks[i].committedAt = now
 		t.byteCount += chunks[i].byteCount
 	}
 	t.chunks = slices.Concat(chunks, t.chunks)
@@ -77,7 +78,10 @@ func (t *tail) canSkipEvicted(collectionID, from uint64) bool {
 }
 
 func (t *tail) evictFlushed(firstUnflushed uint64, now time.Duration) {
-	for len(t.chunks) > 0 && t.start < firstUnflushed && now-t.chunks[0].committedAt > flushedRetention {
+	for index := 0; index < len(t.chunks) && t.start+uint64(index) < firstUnflushed; index++ {
+		t.chunks[index].evictionTime = cmp.Or(t.chunks[index].evictionTime, now+flushedRetention)
+	}
+	for len(t.chunks) > 0 && t.start < firstUnflushed && now > t.chunks[0].evictionTime {
 		t.evictFirst()
 	}
 }
