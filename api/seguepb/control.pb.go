@@ -652,6 +652,8 @@ type NodeReport struct {
 	ServingCores *float32 `protobuf:"fixed32,70,opt,name=serving_cores,json=servingCores,proto3,oneof" json:"serving_cores,omitempty"`
 	// Query nodes: the cores that the process can get, after stolen time, run-queue waits and its cgroup's quota.
 	AvailableCores float32 `protobuf:"fixed32,71,opt,name=available_cores,json=availableCores,proto3" json:"available_cores,omitempty"`
+	// Query nodes: reads have occupied nearly all slots in the last fraction of a second.
+	IsSaturated bool `protobuf:"varint,75,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
 	// Nodes that query or compact: the lowest memory limit of the process, what it can still allocate, and the
 	// free space of its cache's file system.
 	MemoryLimitBytes     uint64  `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
@@ -832,6 +834,13 @@ func (x *NodeReport) GetAvailableCores() float32 {
 		return x.AvailableCores
 	}
 	return 0
+}
+
+func (x *NodeReport) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
 }
 
 func (x *NodeReport) GetMemoryLimitBytes() uint64 {
@@ -3339,7 +3348,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xaf\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xd2\r\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -3361,7 +3370,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"used_cores\x18\x1e \x01(\x02R\tusedCores\x12(\n" +
 	"\rserving_cores\x18F \x01(\x02H\x00R\fservingCores\x88\x01\x01\x12'\n" +
-	"\x0favailable_cores\x18G \x01(\x02R\x0eavailableCores\x12,\n" +
+	"\x0favailable_cores\x18G \x01(\x02R\x0eavailableCores\x12!\n" +
+	"\fis_saturated\x18K \x01(\bR\visSaturated\x12,\n" +
 	"\x12memory_limit_bytes\x18\x1f \x01(\x04R\x10memoryLimitBytes\x124\n" +
 	"\x16memory_available_bytes\x18  \x01(\x04R\x14memoryAvailableBytes\x12-\n" +
 	"\x10cache_free_bytes\x18! \x01(\x04H\x01R\x0ecacheFreeBytes\x88\x01\x01\x12&\n" +

@@ -43,6 +43,20 @@ func (m *loadMeter) updateLoads(now time.Duration) {
 	m.busyTime, m.updateTime = 0, now
 }
 
+// saturatedUtilization is the share of a node's slots above which its reads queue.
+const saturatedUtilization = 0.8
+
+// IsSaturated reports whether the reads of about the last recentLoadPeriod have exceeded saturatedUtilization.
+func (s *Scheduler) IsSaturated() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.load.startTime == 0 {
+		return false
+	}
+	s.load.updateLoads(s.ReadClock())
+	return s.load.recentLoad > saturatedUtilization*float64(s.slotCount)
+}
+
 func (m *loadMeter) isPeak(slotCount int, now time.Duration) bool {
 	m.updateLoads(now)
 	return m.recentLoad > max(peakLoadRatio*m.usualLoad, minPeakLoad*float64(slotCount))

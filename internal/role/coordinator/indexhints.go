@@ -13,9 +13,6 @@ import (
 // The query nodes of a collection share their filter uses through the coordinator, so that a new or restarted
 // replica builds the indexes of its peers before it serves. A new leader learns them from the next reports.
 
-// saturatedUtilization is the share of a node's slots above which its reads queue.
-const saturatedUtilization = 0.8
-
 // mergeFilterUsesLocked returns whether the report has changed the uses of a collection.
 func (s *scheduler) mergeFilterUsesLocked(report *seguepb.NodeReport, now time.Time) (isChanged bool) {
 	for id, reported := range report.GetFilterUses() {
@@ -54,15 +51,5 @@ func (s *scheduler) isWaitingForReplicaLocked(shard *shardState) bool {
 	isServing := func(id string) bool { return s.nodes[id].live && s.nodes[id].serving[shard.key] }
 	nodeIDs := s.replicas[shard.key]
 	return slices.ContainsFunc(nodeIDs, func(id string) bool { return !isServing(id) }) &&
-		!slices.ContainsFunc(nodeIDs, func(id string) bool { return isServing(id) && !isSaturated(s.nodes[id].report) })
-}
-
-// isSaturated reports whether reads occupy most of a node's slots. Their time is by the wall clock, so it includes the
-// waits for a processor.
-func isSaturated(report *seguepb.NodeReport) bool {
-	var busyCores float32
-	for _, replica := range report.GetReplicas() {
-		busyCores += replica.GetReadCores() + replica.GetScanCores()
-	}
-	return busyCores > saturatedUtilization*float32(report.GetRegistration().GetCoreCount())
+		!slices.ContainsFunc(nodeIDs, func(id string) bool { return isServing(id) && !s.nodes[id].report.GetIsSaturated() })
 }

@@ -543,6 +543,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 		report.AssignedShards = node.ListAssignedShards(s.node.directive)
 		report.EffortCalibration = s.node.directive.GetEffortCalibration()
 	}
+	report.IsSaturated = s.node.usedCores > 8
 	report.RecallAudits, s.node.audits = s.node.audits, nil
 	for key := range s.node.loadTimes {
 		report.Replicas = append(report.Replicas, &seguepb.ReplicaReport{

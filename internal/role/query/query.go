@@ -196,6 +196,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 
 func (c *component) FillReport(report *seguepb.NodeReport) {
 	c.reportFilterUses(report)
+	report.IsSaturated = c.scheduler.IsSaturated()
 	iterations := c.views.ListRunningIterations(c.config.IteratorPause)
 	for _, held := range *c.replicas.Load() {
 		replicaReport := held.buildReport()
