@@ -129,34 +129,78 @@ func (t target) compareAtMost(values, threshold reg.VecVirtual) reg.GPVirtual {
 }
 
 // emitHadamard emits the transform for AVX2 only; it takes under 1% of a search.
-func emitHadamard() {
-	declareFunction("transformHadamardAVX2", "func(values, factors *float32, count int)")
+// hadamardRegisterCount vectors pass the first stages of a Hadamard transform in registers.
+const hadamardRegisterCount = 8
+
+// emitHadamardBlock applies the stages within len(vectors) consecutive vectors. Each sum has the operands and so the
+// rounding of the portable code. signs has, for each stage within a vector, -1 in its upper lanes and 1 in the others.
+func (t target) emitHadamardBlock(vectors, signs []reg.VecVirtual) {
+	for stage, sign := range signs {
+		for _, vector := range vectors {
+			swapped := t.newVector()
+			switch {
+			case stage < 2:
+				VPERMILPS([]U8{0xb1, 0x4e}[stage], vector, swapped)
+			case t == avx512:
+				VSHUFF32X4([]U8{0xb1, 0x4e}[stage-2], vector, vector, swapped)
+			default:
+				VPERM2F128(U8(1), vector, vector, swapped)
+			}
+			VFMADD213PS(swapped, sign, vector)
+		}
+	}
+	for stride := 1; stride < len(vectors); stride *= 2 {
+		for index, lower := range vectors {
+			if index&stride == 0 {
+				vectors[index] = t.newVector()
+				VADDPS(vectors[index+stride], lower, vectors[index])
+				VSUBPS(vectors[index+stride], lower, vectors[index+stride])
+			}
+		}
+	}
+}
+
+func (t target) loadHadamardSigns() (signs []reg.VecVirtual) {
+	table, laneCount := GLOBL("hadamardSigns"+t.suffix, RODATA|NOPTR), t.width/4
+	for stride := 1; stride < laneCount; stride *= 2 {
+		for lane := range laneCount {
+			DATA(len(signs)*t.width+4*lane, F32(1-2*min(lane&stride, 1)))
+		}
+		sign := t.newVector()
+		VMOVUPS(table.Offset(len(signs)*t.width), sign)
+		signs = append(signs, sign)
+	}
+	return signs
+}
+
+// emitHadamard emits a transform of a power of two of at least hadamardRegisterCount vectors.
+func (t target) emitHadamard() {
+	declareFunction("transformHadamard"+t.suffix, "func(values, factors *float32, count int)")
 	values, factors, size := loadPointer("values"), loadPointer("factors"), loadInteger("count")
 	SHLQ(U8(2), size)
-	offset := GP64()
+	signs, offset := t.loadHadamardSigns(), GP64()
 	XORQ(offset, offset)
-	Label("lanes")
-	vector, swapped, sum := YMM(), YMM(), YMM()
-	VMOVUPS(values.Idx(offset, 1), vector)
-	VMULPS(factors.Idx(offset, 1), vector, vector)
-	for stage, upperLanes := range []U8{0xaa, 0xcc, 0xf0} {
-		if stage < 2 {
-			VPERMILPS([]U8{0xb1, 0x4e}[stage], vector, swapped)
-		} else {
-			VPERM2F128(U8(1), vector, vector, swapped)
-		}
-		VADDPS(vector, swapped, sum)
-		VSUBPS(vector, swapped, vector)
-		VBLENDPS(upperLanes, vector, sum, vector)
+	Label("block")
+	vectors := make([]reg.VecVirtual, hadamardRegisterCount)
+	for index := range vectors {
+		vectors[index] = t.newVector()
+		VMOVUPS(values.Idx(offset, 1).Offset(index*t.width), vectors[index])
+		VMULPS(factors.Idx(offset, 1).Offset(index*t.width), vectors[index], vectors[index])
 	}
-	VMOVUPS(vector, values.Idx(offset, 1))
-	ADDQ(U8(32), offset)
+	t.emitHadamardBlock(vectors, signs)
+	for index, vector := range vectors {
+		VMOVUPS(vector, values.Idx(offset, 1).Offset(index*t.width))
+	}
+	ADDQ(U32(hadamardRegisterCount*t.width), offset)
 	CMPQ(offset, size)
-	JB(LabelRef("lanes"))
+	JB(LabelRef("block"))
 
+	vector, swapped, sum := t.newVector(), t.newVector(), t.newVector()
 	stride, upper, skip := GP64(), Mem{Base: GP64()}, GP64()
-	MOVQ(U32(32), stride)
+	MOVQ(U32(hadamardRegisterCount*t.width), stride)
 	Label("stage")
+	CMPQ(stride, size)
+	JAE(LabelRef("done"))
 	LEAQ(values.Idx(stride, 1), upper.Base)
 	XORQ(offset, offset)
 	Label("pair")
@@ -166,7 +210,7 @@ func emitHadamard() {
 	VSUBPS(swapped, vector, vector)
 	VMOVUPS(sum, values.Idx(offset, 1))
 	VMOVUPS(vector, upper.Idx(offset, 1))
-	ADDQ(U8(32), offset)
+	ADDQ(U8(t.width), offset)
 	Comment("Skip the offsets that have the stride bit set.")
 	MOVQ(offset, skip)
 	ANDQ(stride, skip)
@@ -174,7 +218,45 @@ func emitHadamard() {
 	CMPQ(offset, size)
 	JB(LabelRef("pair"))
 	ADDQ(stride, stride)
-	CMPQ(stride, size)
-	JB(LabelRef("stage"))
+	JMP(LabelRef("stage"))
+	Label("done")
 	emitReturn()
+}
+
+// emitElementwise emits an operation on count elements, where count is a positive multiple of 8.
+func emitElementwise(name, signature string, rightBytes int, prepare func() func(left, right Mem) reg.VecVirtual) {
+	declareFunction(name, signature)
+	output, left, right, count := loadPointer("output"), loadPointer("left"), loadPointer("right"), loadInteger("count")
+	compute, index := prepare(), GP64()
+	XORQ(index, index)
+	Label("loop")
+	VMOVUPS(compute(left.Idx(index, 4), right.Idx(index, uint8(rightBytes))), output.Idx(index, 4))
+	ADDQ(U8(8), index)
+	CMPQ(index, count)
+	JB(LabelRef("loop"))
+	emitReturn()
+}
+
+func emitElementwiseKernels() {
+	emitElementwise("subtractAVX2", "func(output, left, right *float32, count int)", 4,
+		func() func(left, right Mem) reg.VecVirtual {
+			return func(left, right Mem) reg.VecVirtual {
+				result := YMM()
+				VMOVUPS(left, result)
+				VSUBPS(right, result, result)
+				return result
+			}
+		})
+	emitElementwise("addScaledInt8AVX2", "func(output, left *float32, right *int8, count int, scale float32)", 1,
+		func() func(left, right Mem) reg.VecVirtual {
+			scale := avx2.broadcastFloat("scale")
+			return func(left, right Mem) reg.VecVirtual {
+				result := YMM()
+				VPMOVSXBD(right, result)
+				VCVTDQ2PS(result, result)
+				VMULPS(scale, result, result)
+				VADDPS(left, result, result)
+				return result
+			}
+		})
 }

@@ -30,11 +30,12 @@ func main() {
 		t.emitScoreTile()
 		t.emitScoreNibbles()
 		t.emitMaskAtMost()
+		t.emitHadamard()
 	}
 	emitListGroups()
 	emitScanCodesAVX2()
 	emitScanCodesAVX512()
-	emitHadamard()
+	emitElementwiseKernels()
 	emitPrefetch()
 	emitPrefetchElements()
 	emitCountAtMost()

@@ -85,11 +85,34 @@ func (l level) dotAndNorm(left, right []float32) (dot, squaredNorm float32) {
 }
 
 func (l level) transformHadamard(values, factors []float32) {
-	if l == levelPortable || len(values) < 16 || len(values)&(len(values)-1) != 0 {
+	switch count := len(values); {
+	case l == levelPortable || count < 64 || count&(count-1) != 0:
 		transformHadamardPortable(values, factors)
+	case l == levelAVX512 && count >= 128:
+		transformHadamardAVX512(&values[0], &factors[:count][0], count)
+	default:
+		transformHadamardAVX2(&values[0], &factors[:count][0], count)
+	}
+}
+
+func (l level) subtract(output, left, right []float32) {
+	count := len(left) &^ 7
+	if l == levelPortable || count == 0 {
+		subtractPortable(output, left, right)
 		return
 	}
-	transformHadamardAVX2(&values[0], &factors[:len(values)][0], len(values))
+	subtractAVX2(&output[:count][0], &left[0], &right[:count][0], count)
+	subtractPortable(output[count:], left[count:], right[count:])
+}
+
+func (l level) addScaledInt8(output, left []float32, right []int8, scale float32) {
+	count := len(right) &^ 7
+	if l == levelPortable || count == 0 {
+		addScaledInt8Portable(output, left, right, scale)
+		return
+	}
+	addScaledInt8AVX2(&output[:count][0], &left[:count][0], &right[0], count, scale)
+	addScaledInt8Portable(output[count:], left[count:], right[count:], scale)
 }
 
 func (l level) maskAtMost(values []float32, masks []uint64, threshold float32) int {

@@ -22,6 +22,12 @@ func (level) dotInt8(left []float32, right []int8) float32 { return dotPortable(
 
 func (level) transformHadamard(values, factors []float32) { transformHadamardPortable(values, factors) }
 
+func (level) subtract(output, left, right []float32) { subtractPortable(output, left, right) }
+
+func (level) addScaledInt8(output, left []float32, right []int8, scale float32) {
+	addScaledInt8Portable(output, left, right, scale)
+}
+
 func (level) maskAtMost(values []float32, masks []uint64, threshold float32) int {
 	return maskAtMostPortable(values, masks, threshold)
 }

@@ -30,6 +30,9 @@ func scoreNibblesAVX2(blocks *byte, query *int8, dimension int, blockCount int, 
 func maskAtMostAVX2(values *float32, masks *uint64, maskCount int, threshold float32) int
 
 //go:noescape
+func transformHadamardAVX2(values *float32, factors *float32, count int)
+
+//go:noescape
 func widenFloat16AVX512(destination *float32, source *uint16, count int)
 
 //go:noescape
@@ -57,6 +60,9 @@ func scoreNibblesAVX512(blocks *byte, query *int8, dimension int, blockCount int
 func maskAtMostAVX512(values *float32, masks *uint64, maskCount int, threshold float32) int
 
 //go:noescape
+func transformHadamardAVX512(values *float32, factors *float32, count int)
+
+//go:noescape
 func listGroupsAVX2(slices *byte, sliceCount int, groupBytes int, firstTag uint32, entries *byte, tags *uint32, minCount int) (listedCount int, groupCount int)
 
 //go:noescape
@@ -66,7 +72,10 @@ func scanCodesAVX2(entries *byte, tags *uint32, blockCount int, lookahead int, t
 func scanCodesAVX512(entries *byte, tags *uint32, blockCount int, lookahead int, table *byte, wordCount int, multiplier float32, total float32, cutoff float32, output *float32, rows *uint32) int
 
 //go:noescape
-func transformHadamardAVX2(values *float32, factors *float32, count int)
+func subtractAVX2(output *float32, left *float32, right *float32, count int)
+
+//go:noescape
+func addScaledInt8AVX2(output *float32, left *float32, right *int8, count int, scale float32)
 
 //go:noescape
 func prefetchLines(data *byte, length int)

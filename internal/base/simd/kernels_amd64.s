@@ -719,6 +719,174 @@ loop:
 	VZEROUPPER
 	RET
 
+// func transformHadamardAVX2(values *float32, factors *float32, count int)
+// Requires: AVX, FMA3
+TEXT ·transformHadamardAVX2(SB), NOSPLIT, $0-24
+	MOVQ    values+0(FP), AX
+	MOVQ    factors+8(FP), CX
+	MOVQ    count+16(FP), DX
+	SHLQ    $0x02, DX
+	VMOVUPS hadamardSignsAVX2<>+0(SB), Y0
+	VMOVUPS hadamardSignsAVX2<>+32(SB), Y1
+	VMOVUPS hadamardSignsAVX2<>+64(SB), Y2
+	XORQ    BX, BX
+
+block:
+	VMOVUPS     (AX)(BX*1), Y3
+	VMULPS      (CX)(BX*1), Y3, Y3
+	VMOVUPS     32(AX)(BX*1), Y4
+	VMULPS      32(CX)(BX*1), Y4, Y4
+	VMOVUPS     64(AX)(BX*1), Y5
+	VMULPS      64(CX)(BX*1), Y5, Y5
+	VMOVUPS     96(AX)(BX*1), Y6
+	VMULPS      96(CX)(BX*1), Y6, Y6
+	VMOVUPS     128(AX)(BX*1), Y7
+	VMULPS      128(CX)(BX*1), Y7, Y7
+	VMOVUPS     160(AX)(BX*1), Y8
+	VMULPS      160(CX)(BX*1), Y8, Y8
+	VMOVUPS     192(AX)(BX*1), Y9
+	VMULPS      192(CX)(BX*1), Y9, Y9
+	VMOVUPS     224(AX)(BX*1), Y10
+	VMULPS      224(CX)(BX*1), Y10, Y10
+	VPERMILPS   $0xb1, Y3, Y11
+	VFMADD213PS Y11, Y0, Y3
+	VPERMILPS   $0xb1, Y4, Y11
+	VFMADD213PS Y11, Y0, Y4
+	VPERMILPS   $0xb1, Y5, Y11
+	VFMADD213PS Y11, Y0, Y5
+	VPERMILPS   $0xb1, Y6, Y11
+	VFMADD213PS Y11, Y0, Y6
+	VPERMILPS   $0xb1, Y7, Y11
+	VFMADD213PS Y11, Y0, Y7
+	VPERMILPS   $0xb1, Y8, Y11
+	VFMADD213PS Y11, Y0, Y8
+	VPERMILPS   $0xb1, Y9, Y11
+	VFMADD213PS Y11, Y0, Y9
+	VPERMILPS   $0xb1, Y10, Y11
+	VFMADD213PS Y11, Y0, Y10
+	VPERMILPS   $0x4e, Y3, Y11
+	VFMADD213PS Y11, Y1, Y3
+	VPERMILPS   $0x4e, Y4, Y11
+	VFMADD213PS Y11, Y1, Y4
+	VPERMILPS   $0x4e, Y5, Y11
+	VFMADD213PS Y11, Y1, Y5
+	VPERMILPS   $0x4e, Y6, Y11
+	VFMADD213PS Y11, Y1, Y6
+	VPERMILPS   $0x4e, Y7, Y11
+	VFMADD213PS Y11, Y1, Y7
+	VPERMILPS   $0x4e, Y8, Y11
+	VFMADD213PS Y11, Y1, Y8
+	VPERMILPS   $0x4e, Y9, Y11
+	VFMADD213PS Y11, Y1, Y9
+	VPERMILPS   $0x4e, Y10, Y11
+	VFMADD213PS Y11, Y1, Y10
+	VPERM2F128  $0x01, Y3, Y3, Y11
+	VFMADD213PS Y11, Y2, Y3
+	VPERM2F128  $0x01, Y4, Y4, Y11
+	VFMADD213PS Y11, Y2, Y4
+	VPERM2F128  $0x01, Y5, Y5, Y11
+	VFMADD213PS Y11, Y2, Y5
+	VPERM2F128  $0x01, Y6, Y6, Y11
+	VFMADD213PS Y11, Y2, Y6
+	VPERM2F128  $0x01, Y7, Y7, Y11
+	VFMADD213PS Y11, Y2, Y7
+	VPERM2F128  $0x01, Y8, Y8, Y11
+	VFMADD213PS Y11, Y2, Y8
+	VPERM2F128  $0x01, Y9, Y9, Y11
+	VFMADD213PS Y11, Y2, Y9
+	VPERM2F128  $0x01, Y10, Y10, Y11
+	VFMADD213PS Y11, Y2, Y10
+	VADDPS      Y4, Y3, Y11
+	VSUBPS      Y4, Y3, Y4
+	VADDPS      Y6, Y5, Y3
+	VSUBPS      Y6, Y5, Y6
+	VADDPS      Y8, Y7, Y5
+	VSUBPS      Y8, Y7, Y8
+	VADDPS      Y10, Y9, Y7
+	VSUBPS      Y10, Y9, Y10
+	VADDPS      Y3, Y11, Y9
+	VSUBPS      Y3, Y11, Y3
+	VADDPS      Y6, Y4, Y11
+	VSUBPS      Y6, Y4, Y6
+	VADDPS      Y7, Y5, Y4
+	VSUBPS      Y7, Y5, Y7
+	VADDPS      Y10, Y8, Y5
+	VSUBPS      Y10, Y8, Y10
+	VADDPS      Y4, Y9, Y8
+	VSUBPS      Y4, Y9, Y4
+	VADDPS      Y5, Y11, Y9
+	VSUBPS      Y5, Y11, Y5
+	VADDPS      Y7, Y3, Y11
+	VSUBPS      Y7, Y3, Y7
+	VADDPS      Y10, Y6, Y3
+	VSUBPS      Y10, Y6, Y10
+	VMOVUPS     Y8, (AX)(BX*1)
+	VMOVUPS     Y9, 32(AX)(BX*1)
+	VMOVUPS     Y11, 64(AX)(BX*1)
+	VMOVUPS     Y3, 96(AX)(BX*1)
+	VMOVUPS     Y4, 128(AX)(BX*1)
+	VMOVUPS     Y5, 160(AX)(BX*1)
+	VMOVUPS     Y7, 192(AX)(BX*1)
+	VMOVUPS     Y10, 224(AX)(BX*1)
+	ADDQ        $0x00000100, BX
+	CMPQ        BX, DX
+	JB          block
+	MOVQ        $0x00000100, CX
+
+stage:
+	CMPQ CX, DX
+	JAE  done
+	LEAQ (AX)(CX*1), SI
+	XORQ BX, BX
+
+pair:
+	VMOVUPS (AX)(BX*1), Y0
+	VMOVUPS (SI)(BX*1), Y1
+	VADDPS  Y1, Y0, Y2
+	VSUBPS  Y1, Y0, Y0
+	VMOVUPS Y2, (AX)(BX*1)
+	VMOVUPS Y0, (SI)(BX*1)
+	ADDQ    $0x20, BX
+
+	// Skip the offsets that have the stride bit set.
+	MOVQ BX, DI
+	ANDQ CX, DI
+	ADDQ DI, BX
+	CMPQ BX, DX
+	JB   pair
+	ADDQ CX, CX
+	JMP  stage
+
+done:
+	VZEROUPPER
+	RET
+
+DATA hadamardSignsAVX2<>+0(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+4(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+8(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+12(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+16(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+20(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+24(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+28(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+32(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+36(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+40(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+44(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+48(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+52(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+56(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+60(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+64(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+68(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+72(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+76(SB)/4, $(1.0)
+DATA hadamardSignsAVX2<>+80(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+84(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+88(SB)/4, $(-1.0)
+DATA hadamardSignsAVX2<>+92(SB)/4, $(-1.0)
+GLOBL hadamardSignsAVX2<>(SB), RODATA|NOPTR, $96
+
 // func widenFloat16AVX512(destination *float32, source *uint16, count int)
 // Requires: AVX, AVX512F
 TEXT ·widenFloat16AVX512(SB), NOSPLIT, $0-24
@@ -1249,6 +1417,231 @@ loop:
 	MOVQ    BX, ret+32(FP)
 	VZEROUPPER
 	RET
+
+// func transformHadamardAVX512(values *float32, factors *float32, count int)
+// Requires: AVX, AVX512F
+TEXT ·transformHadamardAVX512(SB), NOSPLIT, $0-24
+	MOVQ    values+0(FP), AX
+	MOVQ    factors+8(FP), CX
+	MOVQ    count+16(FP), DX
+	SHLQ    $0x02, DX
+	VMOVUPS hadamardSignsAVX512<>+0(SB), Z0
+	VMOVUPS hadamardSignsAVX512<>+64(SB), Z1
+	VMOVUPS hadamardSignsAVX512<>+128(SB), Z2
+	VMOVUPS hadamardSignsAVX512<>+192(SB), Z3
+	XORQ    BX, BX
+
+block:
+	VMOVUPS     (AX)(BX*1), Z4
+	VMULPS      (CX)(BX*1), Z4, Z4
+	VMOVUPS     64(AX)(BX*1), Z5
+	VMULPS      64(CX)(BX*1), Z5, Z5
+	VMOVUPS     128(AX)(BX*1), Z6
+	VMULPS      128(CX)(BX*1), Z6, Z6
+	VMOVUPS     192(AX)(BX*1), Z7
+	VMULPS      192(CX)(BX*1), Z7, Z7
+	VMOVUPS     256(AX)(BX*1), Z8
+	VMULPS      256(CX)(BX*1), Z8, Z8
+	VMOVUPS     320(AX)(BX*1), Z9
+	VMULPS      320(CX)(BX*1), Z9, Z9
+	VMOVUPS     384(AX)(BX*1), Z10
+	VMULPS      384(CX)(BX*1), Z10, Z10
+	VMOVUPS     448(AX)(BX*1), Z11
+	VMULPS      448(CX)(BX*1), Z11, Z11
+	VPERMILPS   $0xb1, Z4, Z12
+	VFMADD213PS Z12, Z0, Z4
+	VPERMILPS   $0xb1, Z5, Z12
+	VFMADD213PS Z12, Z0, Z5
+	VPERMILPS   $0xb1, Z6, Z12
+	VFMADD213PS Z12, Z0, Z6
+	VPERMILPS   $0xb1, Z7, Z12
+	VFMADD213PS Z12, Z0, Z7
+	VPERMILPS   $0xb1, Z8, Z12
+	VFMADD213PS Z12, Z0, Z8
+	VPERMILPS   $0xb1, Z9, Z12
+	VFMADD213PS Z12, Z0, Z9
+	VPERMILPS   $0xb1, Z10, Z12
+	VFMADD213PS Z12, Z0, Z10
+	VPERMILPS   $0xb1, Z11, Z12
+	VFMADD213PS Z12, Z0, Z11
+	VPERMILPS   $0x4e, Z4, Z12
+	VFMADD213PS Z12, Z1, Z4
+	VPERMILPS   $0x4e, Z5, Z12
+	VFMADD213PS Z12, Z1, Z5
+	VPERMILPS   $0x4e, Z6, Z12
+	VFMADD213PS Z12, Z1, Z6
+	VPERMILPS   $0x4e, Z7, Z12
+	VFMADD213PS Z12, Z1, Z7
+	VPERMILPS   $0x4e, Z8, Z12
+	VFMADD213PS Z12, Z1, Z8
+	VPERMILPS   $0x4e, Z9, Z12
+	VFMADD213PS Z12, Z1, Z9
+	VPERMILPS   $0x4e, Z10, Z12
+	VFMADD213PS Z12, Z1, Z10
+	VPERMILPS   $0x4e, Z11, Z12
+	VFMADD213PS Z12, Z1, Z11
+	VSHUFF32X4  $0xb1, Z4, Z4, Z12
+	VFMADD213PS Z12, Z2, Z4
+	VSHUFF32X4  $0xb1, Z5, Z5, Z12
+	VFMADD213PS Z12, Z2, Z5
+	VSHUFF32X4  $0xb1, Z6, Z6, Z12
+	VFMADD213PS Z12, Z2, Z6
+	VSHUFF32X4  $0xb1, Z7, Z7, Z12
+	VFMADD213PS Z12, Z2, Z7
+	VSHUFF32X4  $0xb1, Z8, Z8, Z12
+	VFMADD213PS Z12, Z2, Z8
+	VSHUFF32X4  $0xb1, Z9, Z9, Z12
+	VFMADD213PS Z12, Z2, Z9
+	VSHUFF32X4  $0xb1, Z10, Z10, Z12
+	VFMADD213PS Z12, Z2, Z10
+	VSHUFF32X4  $0xb1, Z11, Z11, Z12
+	VFMADD213PS Z12, Z2, Z11
+	VSHUFF32X4  $0x4e, Z4, Z4, Z12
+	VFMADD213PS Z12, Z3, Z4
+	VSHUFF32X4  $0x4e, Z5, Z5, Z12
+	VFMADD213PS Z12, Z3, Z5
+	VSHUFF32X4  $0x4e, Z6, Z6, Z12
+	VFMADD213PS Z12, Z3, Z6
+	VSHUFF32X4  $0x4e, Z7, Z7, Z12
+	VFMADD213PS Z12, Z3, Z7
+	VSHUFF32X4  $0x4e, Z8, Z8, Z12
+	VFMADD213PS Z12, Z3, Z8
+	VSHUFF32X4  $0x4e, Z9, Z9, Z12
+	VFMADD213PS Z12, Z3, Z9
+	VSHUFF32X4  $0x4e, Z10, Z10, Z12
+	VFMADD213PS Z12, Z3, Z10
+	VSHUFF32X4  $0x4e, Z11, Z11, Z12
+	VFMADD213PS Z12, Z3, Z11
+	VADDPS      Z5, Z4, Z12
+	VSUBPS      Z5, Z4, Z5
+	VADDPS      Z7, Z6, Z4
+	VSUBPS      Z7, Z6, Z7
+	VADDPS      Z9, Z8, Z6
+	VSUBPS      Z9, Z8, Z9
+	VADDPS      Z11, Z10, Z8
+	VSUBPS      Z11, Z10, Z11
+	VADDPS      Z4, Z12, Z10
+	VSUBPS      Z4, Z12, Z4
+	VADDPS      Z7, Z5, Z12
+	VSUBPS      Z7, Z5, Z7
+	VADDPS      Z8, Z6, Z5
+	VSUBPS      Z8, Z6, Z8
+	VADDPS      Z11, Z9, Z6
+	VSUBPS      Z11, Z9, Z11
+	VADDPS      Z5, Z10, Z9
+	VSUBPS      Z5, Z10, Z5
+	VADDPS      Z6, Z12, Z10
+	VSUBPS      Z6, Z12, Z6
+	VADDPS      Z8, Z4, Z12
+	VSUBPS      Z8, Z4, Z8
+	VADDPS      Z11, Z7, Z4
+	VSUBPS      Z11, Z7, Z11
+	VMOVUPS     Z9, (AX)(BX*1)
+	VMOVUPS     Z10, 64(AX)(BX*1)
+	VMOVUPS     Z12, 128(AX)(BX*1)
+	VMOVUPS     Z4, 192(AX)(BX*1)
+	VMOVUPS     Z5, 256(AX)(BX*1)
+	VMOVUPS     Z6, 320(AX)(BX*1)
+	VMOVUPS     Z8, 384(AX)(BX*1)
+	VMOVUPS     Z11, 448(AX)(BX*1)
+	ADDQ        $0x00000200, BX
+	CMPQ        BX, DX
+	JB          block
+	MOVQ        $0x00000200, CX
+
+stage:
+	CMPQ CX, DX
+	JAE  done
+	LEAQ (AX)(CX*1), SI
+	XORQ BX, BX
+
+pair:
+	VMOVUPS (AX)(BX*1), Z0
+	VMOVUPS (SI)(BX*1), Z1
+	VADDPS  Z1, Z0, Z2
+	VSUBPS  Z1, Z0, Z0
+	VMOVUPS Z2, (AX)(BX*1)
+	VMOVUPS Z0, (SI)(BX*1)
+	ADDQ    $0x40, BX
+
+	// Skip the offsets that have the stride bit set.
+	MOVQ BX, DI
+	ANDQ CX, DI
+	ADDQ DI, BX
+	CMPQ BX, DX
+	JB   pair
+	ADDQ CX, CX
+	JMP  stage
+
+done:
+	VZEROUPPER
+	RET
+
+DATA hadamardSignsAVX512<>+0(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+4(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+8(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+12(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+16(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+20(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+24(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+28(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+32(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+36(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+40(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+44(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+48(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+52(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+56(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+60(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+64(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+68(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+72(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+76(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+80(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+84(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+88(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+92(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+96(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+100(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+104(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+108(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+112(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+116(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+120(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+124(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+128(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+132(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+136(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+140(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+144(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+148(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+152(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+156(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+160(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+164(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+168(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+172(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+176(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+180(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+184(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+188(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+192(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+196(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+200(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+204(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+208(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+212(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+216(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+220(SB)/4, $(1.0)
+DATA hadamardSignsAVX512<>+224(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+228(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+232(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+236(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+240(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+244(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+248(SB)/4, $(-1.0)
+DATA hadamardSignsAVX512<>+252(SB)/4, $(-1.0)
+GLOBL hadamardSignsAVX512<>(SB), RODATA|NOPTR, $256
 
 // func listGroupsAVX2(slices *byte, sliceCount int, groupBytes int, firstTag uint32, entries *byte, tags *uint32, minCount int) (listedCount int, groupCount int)
 // Requires: AVX, AVX2, BMI2
@@ -2138,58 +2531,44 @@ DATA scanConstantsAVX512<>+68(SB)/4, $0x7f7fffff
 DATA scanConstantsAVX512<>+72(SB)/4, $0x0fffffff
 GLOBL scanConstantsAVX512<>(SB), RODATA|NOPTR, $76
 
-// func transformHadamardAVX2(values *float32, factors *float32, count int)
+// func subtractAVX2(output *float32, left *float32, right *float32, count int)
 // Requires: AVX
-TEXT ·transformHadamardAVX2(SB), NOSPLIT, $0-24
-	MOVQ values+0(FP), AX
-	MOVQ factors+8(FP), CX
-	MOVQ count+16(FP), DX
-	SHLQ $0x02, DX
-	XORQ BX, BX
+TEXT ·subtractAVX2(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ left+8(FP), CX
+	MOVQ right+16(FP), DX
+	MOVQ count+24(FP), BX
+	XORQ SI, SI
 
-lanes:
-	VMOVUPS    (AX)(BX*1), Y0
-	VMULPS     (CX)(BX*1), Y0, Y0
-	VPERMILPS  $0xb1, Y0, Y1
-	VADDPS     Y0, Y1, Y2
-	VSUBPS     Y0, Y1, Y0
-	VBLENDPS   $0xaa, Y0, Y2, Y0
-	VPERMILPS  $0x4e, Y0, Y1
-	VADDPS     Y0, Y1, Y2
-	VSUBPS     Y0, Y1, Y0
-	VBLENDPS   $0xcc, Y0, Y2, Y0
-	VPERM2F128 $0x01, Y0, Y0, Y1
-	VADDPS     Y0, Y1, Y2
-	VSUBPS     Y0, Y1, Y0
-	VBLENDPS   $0xf0, Y0, Y2, Y0
-	VMOVUPS    Y0, (AX)(BX*1)
-	ADDQ       $0x20, BX
-	CMPQ       BX, DX
-	JB         lanes
-	MOVQ       $0x00000020, CX
+loop:
+	VMOVUPS (CX)(SI*4), Y0
+	VSUBPS  (DX)(SI*4), Y0, Y0
+	VMOVUPS Y0, (AX)(SI*4)
+	ADDQ    $0x08, SI
+	CMPQ    SI, BX
+	JB      loop
+	VZEROUPPER
+	RET
 
-stage:
-	LEAQ (AX)(CX*1), SI
-	XORQ BX, BX
+// func addScaledInt8AVX2(output *float32, left *float32, right *int8, count int, scale float32)
+// Requires: AVX, AVX2
+TEXT ·addScaledInt8AVX2(SB), NOSPLIT, $0-36
+	MOVQ         output+0(FP), AX
+	MOVQ         left+8(FP), CX
+	MOVQ         right+16(FP), DX
+	MOVQ         count+24(FP), BX
+	VBROADCASTSS scale+32(FP), Y0
+	XORQ         SI, SI
 
-pair:
-	VMOVUPS (AX)(BX*1), Y0
-	VMOVUPS (SI)(BX*1), Y1
-	VADDPS  Y1, Y0, Y2
-	VSUBPS  Y1, Y0, Y0
-	VMOVUPS Y2, (AX)(BX*1)
-	VMOVUPS Y0, (SI)(BX*1)
-	ADDQ    $0x20, BX
-
-	// Skip the offsets that have the stride bit set.
-	MOVQ BX, DI
-	ANDQ CX, DI
-	ADDQ DI, BX
-	CMPQ BX, DX
-	JB   pair
-	ADDQ CX, CX
-	CMPQ CX, DX
-	JB   stage
+loop:
+	VPMOVSXBD (DX)(SI*1), Y1
+	VCVTDQ2PS Y1, Y1
+	VMULPS    Y0, Y1, Y1
+	VADDPS    (CX)(SI*4), Y1, Y1
+	VMOVUPS   Y1, (AX)(SI*4)
+	ADDQ      $0x08, SI
+	CMPQ      SI, BX
+	JB        loop
 	VZEROUPPER
 	RET
 

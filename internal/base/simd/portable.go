@@ -52,6 +52,18 @@ func transformHadamardPortable(values, factors []float32) {
 	}
 }
 
+func subtractPortable(output, left, right []float32) {
+	for index, value := range left {
+		output[index] = value - right[index]
+	}
+}
+
+func addScaledInt8Portable(output, left []float32, right []int8, scale float32) {
+	for index, code := range right {
+		output[index] = left[index] + scale*float32(code)
+	}
+}
+
 func maskAtMostPortable(values []float32, masks []uint64, threshold float32) (count int) {
 	for word := range masks {
 		var mask uint64

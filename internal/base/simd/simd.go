@@ -42,6 +42,14 @@ func DotInt8(left []float32, right []int8) float32 { return activeLevel.dotInt8(
 // transform in place. len(values) is a power of two, at least 16.
 func TransformHadamard(values, factors []float32) { activeLevel.transformHadamard(values, factors) }
 
+// Subtract sets output[i] to left[i] - right[i] for each element of left.
+func Subtract(output, left, right []float32) { activeLevel.subtract(output, left, right) }
+
+// AddScaledInt8 sets output[i] to left[i] + scale * right[i] for each element of right.
+func AddScaledInt8(output, left []float32, right []int8, scale float32) {
+	activeLevel.addScaledInt8(output, left, right, scale)
+}
+
 // MaskAtMost sets bit i%64 of masks[i/64] if values[i] is not greater than threshold, which holds
 // for NaN, and returns the number of set bits. len(values) is 64 * len(masks) and positive.
 func MaskAtMost(values []float32, masks []uint64, threshold float32) int {

@@ -81,9 +81,7 @@ func (c *Codebook) TransformVector(vector []float32, scale float64, output []flo
 	vector = vector[:len(mean)]
 	clear(output[len(mean):])
 	if scale == 1 {
-		for index, value := range vector {
-			output[index] = value - mean[index]
-		}
+		simd.Subtract(output, vector, mean)
 	} else {
 		for index, value := range vector {
 			output[index] = float32(scale*float64(value)) - mean[index]

@@ -51,10 +51,7 @@ func (r RefinedRow) getFactors() (bias, scale float32) {
 func (r RefinedRow) DecodeRow(centroid, values []float32) (bias, deviation float32) {
 	bias, scale := r.getFactors()
 	codes := column.Cast[int8]([]byte(r[refinedHeaderSize:]))
-	centroid, values = centroid[:len(codes)], values[:len(codes)]
-	for index, code := range codes {
-		values[index] = centroid[index] + scale*float32(code)
-	}
+	simd.AddScaledInt8(values, centroid, codes, scale)
 	return bias, deviationPerScale * scale
 }
 
