@@ -94,7 +94,10 @@ func (r *indexedReplica) rebuildGroup(ctx context.Context, ratio int, isAwaited 
 	start := r.acquireGroup()
 	x.bindMutex.Unlock()
 	defer start.release()
-	isStarting := slices.ContainsFunc(start.replicas, func(member *indexedReplica) bool { return member.isStarting.Load() })
+	isStarting := slices.ContainsFunc(
+		start.replicas,
+		func(member *indexedReplica) bool { return member.isStarting.Load() },
+	)
 	if isStarting || isAwaited {
 		ctx = preempt.WithPool(ctx, r.pool)
 	} else if x.urgentCount.Load() > 0 {

@@ -29,7 +29,9 @@ func requestHugePages(ctx context.Context, data []byte) {
 // advisePaging tells the kernel how searches read the parts of a new segment that are not resident.
 func (r *Replica) advisePaging(ctx context.Context, segment liveSegment, source *version) {
 	for _, reference := range segment.metadata.GetIndexes() {
-		if !areResident(segment.ranges[filter.GetColumnIndex(source.definition.GetSchema(), reference.GetFieldId())].index) {
+		if !areResident(
+			segment.ranges[filter.GetColumnIndex(source.definition.GetSchema(), reference.GetFieldId())].index,
+		) {
 			requestHugePages(ctx, source.files.getData(reference.GetFile()))
 		}
 	}

@@ -51,5 +51,8 @@ func (s *scheduler) isWaitingForReplicaLocked(shard *shardState) bool {
 	isServing := func(id string) bool { return s.nodes[id].live && s.nodes[id].serving[shard.key] }
 	nodeIDs := s.replicas[shard.key]
 	return slices.ContainsFunc(nodeIDs, func(id string) bool { return !isServing(id) }) &&
-		!slices.ContainsFunc(nodeIDs, func(id string) bool { return isServing(id) && !s.nodes[id].report.GetIsSaturated() })
+		!slices.ContainsFunc(
+			nodeIDs,
+			func(id string) bool { return isServing(id) && !s.nodes[id].report.GetIsSaturated() },
+		)
 }

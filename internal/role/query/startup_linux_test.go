@@ -105,7 +105,9 @@ func TestReplicaSkipsTheChunksThatALaterManifestSupplies(t *testing.T) {
 			return apply()
 		})
 		f.component.ApplyDirective(
-			&seguepb.NodeDirective{Replicas: []*seguepb.ReplicaAssignment{{Collection: f.collection, Manifest: earlier}}},
+			&seguepb.NodeDirective{
+				Replicas: []*seguepb.ReplicaAssignment{{Collection: f.collection, Manifest: earlier}},
+			},
 		)
 		for f.getReplica().shard.GetEndSequence() < 2 {
 			time.Sleep(time.Millisecond)

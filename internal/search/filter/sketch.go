@@ -60,12 +60,17 @@ func (b *indexBuilder) buildSketch() {
 	}
 	b.bucketStarts = slices.Compact(append(b.bucketStarts, len(b.rows)))
 	b.buckets = allocateBuckets(len(b.rows))
-	for bucket, end := range b.bucketStarts[1:] {
-		for _, row := range b.rows[b.bucketStarts[bucket]:end] {
-			b.checkpoint.ShouldStop(radixRowTime)
-			b.buckets[row] = byte(bucket)
+	b.checkpoint.RunRanges(len(b.bucketStarts)-1, func(firstBucket, endBucket int, checkpoint *preempt.Checkpoint) {
+		buckets := b.buckets
+		for bucket := firstBucket; bucket < endBucket; bucket++ {
+			for rows := range slices.Chunk(b.rows[b.bucketStarts[bucket]:b.bucketStarts[bucket+1]], chunkRows) {
+				checkpoint.ShouldStop(chunkRows * radixRowTime)
+				for _, row := range rows {
+					buckets[row] = byte(bucket)
+				}
+			}
 		}
-	}
+	})
 }
 
 // CoverIndexes lets the indexes of the last targets evaluate a conjunction of them from consecutive bytes. That
@@ -81,7 +86,10 @@ func (t *Table) CoverIndexes(targets []IndexTarget, checkpoint *preempt.Checkpoi
 				}
 				buckets := index.findCover(other)
 				if buckets == nil {
-					buckets = other.gatherBuckets(index.rows, allocateBuckets(index.rowCount), checkpoint)
+					buckets = allocateBuckets(index.rowCount)
+					checkpoint.RunRanges(len(buckets), func(start, end int, checkpoint *preempt.Checkpoint) {
+						other.gatherBuckets(index.rows[start:end], buckets[start:end], checkpoint)
+					})
 				}
 				covers = append(covers, cover{other, buckets})
 			}

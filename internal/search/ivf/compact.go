@@ -44,8 +44,10 @@ func (s *Source) GetRefinedRows() []byte { return NewMember(s).refiner.Data }
 // It reads the refined row of each row, or the vector of a row that has none. It returns nil if checkpoint stops.
 func (s *Source) AddCompactRows(checkpoint *preempt.Checkpoint) *Index {
 	result := *s.Index
-	result.compactRows = paging.Allocate[byte](result.GetCompactBytes())
+	result.compactRows = make([]byte, result.GetCompactBytes())
+	offsets, rowSize := result.layout.Offsets, simd.GetNibbleRowSize(result.codebook.CodeDimension)
 	checkpoint.RunRanges(result.codebook.ListCount(), func(firstList, endList int, checkpoint *preempt.Checkpoint) {
+		paging.PopulateHugePages(result.compactRows[int(offsets[firstList])*rowSize : int(offsets[endList])*rowSize])
 		encoder := newCompactEncoder(s, result.compactRows)
 		for list := firstList; list < endList && checkpoint.Err() == nil; list++ {
 			encoder.encodeList(uint32(list), checkpoint)
@@ -53,6 +55,10 @@ func (s *Source) AddCompactRows(checkpoint *preempt.Checkpoint) *Index {
 	})
 	if checkpoint.Err() != nil {
 		return nil
+	}
+	if len(result.compactRows) >= paging.HugePageBytes {
+		// This covers the ranges of less than a huge page.
+		paging.RequestHugePages(result.compactRows)
 	}
 	return &result
 }

@@ -79,8 +79,44 @@ type mergedRow struct {
 	member, position uint32
 }
 
-// appendListRows appends the live rows of one list. Estimates and regions sample rows by position, so the hits of a
-// search depend on their order, which therefore must not depend on that of the inputs.
+// rowSorter has the scratch memory of sortRows.
+type rowSorter struct {
+	sorted []mergedRow
+	ends   []uint32
+}
+
+// sortRows returns rows by ascending hash, valid until the next call. Estimates and regions sample rows by position, so
+// the hits of a search depend on their order, which therefore must not depend on that of the inputs.
+func (s *rowSorter) sortRows(rows []mergedRow) []mergedRow {
+	// Hashes are uniform, so their high bits give most rows a bucket of their own.
+	const maxInsertedRows = 16
+	bucketBits := bits.Len(uint(len(rows)))
+	s.sorted, s.ends = resize(s.sorted, len(rows)), resize(s.ends, 1<<bucketBits+1)
+	sorted, ends, shift, maxBucketRows := s.sorted, s.ends, 64-bucketBits, uint32(0)
+	clear(ends)
+	for _, row := range rows {
+		ends[row.hash>>shift+1]++
+	}
+	for bucket := range ends[1:] {
+		maxBucketRows = max(maxBucketRows, ends[bucket+1])
+		ends[bucket+1] += ends[bucket]
+	}
+	for _, row := range rows {
+		sorted[ends[row.hash>>shift]] = row
+		ends[row.hash>>shift]++
+	}
+	if maxBucketRows > maxInsertedRows {
+		slices.SortFunc(sorted, func(left, right mergedRow) int { return cmp.Compare(left.hash, right.hash) })
+	}
+	for index, row := range sorted {
+		for ; index > 0 && sorted[index-1].hash > row.hash; index-- {
+			sorted[index], sorted[index-1] = sorted[index-1], row
+		}
+	}
+	return sorted
+}
+
+// appendListRows appends the live rows of one list.
 func appendListRows(rows []mergedRow, inputs []MergeInput, list uint32, checkpoint *preempt.Checkpoint) []mergedRow {
 	const rowTime = 100 * time.Nanosecond
 	for member, input := range inputs {
@@ -98,7 +134,6 @@ func appendListRows(rows []mergedRow, inputs []MergeInput, list uint32, checkpoi
 			}
 		}
 	}
-	slices.SortFunc(rows, func(left, right mergedRow) int { return cmp.Compare(left.hash, right.hash) })
 	return rows
 }
 
@@ -133,9 +168,10 @@ func MergeIndexes(inputs []MergeInput, checkpoint *preempt.Checkpoint) *Index {
 	rowWords := rabitq.GetCodeRowSize(codebook.Dimension()) / 4
 	checkpoint.RunRanges(codebook.ListCount(), func(firstList, endList int, checkpoint *preempt.Checkpoint) {
 		var rows []mergedRow
+		var sorter rowSorter
 		for list := uint32(firstList); list < uint32(endList) && checkpoint.Err() == nil; list++ {
 			rows = appendListRows(rows[:0], inputs, list, checkpoint)
-			for index, row := range rows {
+			for index, row := range sorter.sortRows(rows) {
 				if checkpoint.ShouldStop(time.Duration(2 * rowWords)) {
 					return
 				}

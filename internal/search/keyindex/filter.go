@@ -22,8 +22,11 @@ func NewKeyFilter(keyCount int) KeyFilter {
 
 // locateKey takes the word from the high bits of the hash, and the mask from the low ones.
 func (f KeyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := uint64(HashKey(key))
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return f.locateHash(HashKey(key))
+}
+
+func (f KeyFilter) locateHash(hash Hash) (word *atomic.Uint64, mask uint64) {
+	index, _ := bits.Mul64(uint64(hash), uint64(len(f.words)))
 	return &f.words[index], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
 }
 

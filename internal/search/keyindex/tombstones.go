@@ -10,6 +10,8 @@ import (
 type Tombstones struct {
 	// Each key is in one part. There are several if the keys exceed the size limit of a column.
 	parts []tombstonePart
+	// filter rejects most other keys without the mispredicted branches of a probe.
+	filter KeyFilter
 }
 
 type tombstonePart struct {
@@ -31,8 +33,8 @@ func MergeTombstones(sets []tombstone.Set, maxKeyBytes int) *Tombstones {
 
 // EstimateMergeBytes returns the memory that MergeStreams takes.
 func EstimateMergeBytes(streams []tombstone.Stream) (byteCount int) {
-	// A key has a position, an offset and 4/3 slots.
-	const entryBytes = 18
+	// A key has a position, an offset, 4/3 slots and 2 bytes of the filter.
+	const entryBytes = 20
 	for _, stream := range streams {
 		byteCount += stream.KeyBytes + stream.Count*entryBytes
 	}
@@ -48,6 +50,7 @@ func MergeStreams(streams []tombstone.Stream, maxKeyBytes int) *Tombstones {
 		remainingBytes += stream.KeyBytes
 	}
 	var last *tombstonePart
+	t.filter = NewKeyFilter(remainingCount)
 	for _, stream := range streams {
 		stream.Visit(func(key []byte, position schema.Position) {
 			hash := HashKey(key)
@@ -57,6 +60,8 @@ func MergeStreams(streams []tombstone.Stream, maxKeyBytes int) *Tombstones {
 				if last == nil || len(last.Keys.Data)+len(key) > maxKeyBytes {
 					last = t.addPart(stream.Layout, remainingCount, min(remainingBytes, maxKeyBytes))
 				}
+				word, mask := t.filter.locateHash(hash)
+				word.Or(mask)
 				last.Keys.Append(key)
 				last.index.Insert(&last.Keys, len(last.Positions), hash)
 				last.Positions = append(last.Positions, position)
@@ -77,6 +82,12 @@ func (t *Tombstones) addPart(layout column.Column, capacity, capacityBytes int) 
 
 // findKey returns a nil part for an absent key.
 func (t *Tombstones) findKey(key []byte, hash Hash) (part *tombstonePart, row int) {
+	if len(t.parts) == 0 {
+		return nil, 0
+	}
+	if word, mask := t.filter.locateHash(hash); word.Load()&mask != mask {
+		return nil, 0
+	}
 	for index := range t.parts {
 		part := &t.parts[index]
 		if row := part.index.Find(&part.Keys, key, hash); row >= 0 {

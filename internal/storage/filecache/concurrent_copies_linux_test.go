@@ -23,7 +23,11 @@ func TestConcurrentCopiesOfOverlappingRangesCountEachChunkOnceAndKeepTheLimit(t 
 		require.LessOrEqual(t, f.residency.GetResidentBytes(), limitChunks*chunkBytes)
 		if limitChunks > 4 {
 			require.EqualValues(t, 4*chunkBytes, f.residency.GetResidentBytes())
-			require.NotContains(t, []bool{ranges[0].IsResident(), ranges[1].IsResident(), ranges[2].IsResident()}, false)
+			require.NotContains(
+				t,
+				[]bool{ranges[0].IsResident(), ranges[1].IsResident(), ranges[2].IsResident()},
+				false,
+			)
 		}
 		require.True(t, bytes.Equal(f.expected, f.Data))
 		f.residency.EvictDownTo(0)

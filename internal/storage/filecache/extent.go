@@ -52,7 +52,12 @@ func (m *mapping) setExtent(target, value *extent) {
 }
 
 // copyExtent returns a verified, read-only anonymous copy of the pages of target, which the caller must unmap.
-func (e *entry) copyExtent(ctx context.Context, mapped *mapping, target *extent, isConcurrent bool) (_ []byte, err error) {
+func (e *entry) copyExtent(
+	ctx context.Context,
+	mapped *mapping,
+	target *extent,
+	isConcurrent bool,
+) (_ []byte, err error) {
 	pages, err := mapPages(nil, len(mapped.getPages(target.firstChunk, target.endChunk)))
 	if err != nil {
 		return nil, err

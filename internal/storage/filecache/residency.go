@@ -281,7 +281,12 @@ func (s *Residency) copyRange(ctx context.Context, r *Range, pauseFactor time.Du
 	return nil
 }
 
-func (s *Residency) copyNextExtent(ctx context.Context, r *Range, limits memory.EvictableLimits, isConcurrent bool) error {
+func (s *Residency) copyNextExtent(
+	ctx context.Context,
+	r *Range,
+	limits memory.EvictableLimits,
+	isConcurrent bool,
+) error {
 	maxChunkCount := maxExtentChunks
 	if isConcurrent {
 		maxChunkCount = maxConcurrentExtentChunks
