@@ -216,3 +216,16 @@ func (k *Keeper) RequireGeneration(ctx context.Context, generation format.Genera
 	}
 	return err
 }
+
+// GetMaxRecordVersion returns the version of the log records that GetWriteGeneration writes.
+func (k *Keeper) GetMaxRecordVersion() format.Version {
+	return format.GetVersion(k.GetWriteGeneration(), format.KindRecord)
+}
+
+// ObserveDowngrade is Check, but does no I/O if the gate has committed to a generation without a downgrade.
+func (k *Keeper) ObserveDowngrade(ctx context.Context) error {
+	if k.GetWriteGeneration() > MaxDefaultTarget {
+		return nil
+	}
+	return k.Check(ctx)
+}

@@ -183,8 +183,13 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	p.env.ReadDialer = framed.Dialer{DialTCP: dial, Security: config.Security, Cluster: identity}
 	p.env.Gate = gate.NewKeeper(p.env.Catalog, config.Generation)
 	p.env.Log = wal.NewClient(wal.ClientConfig{
-		Store: p.store, Catalog: p.env.Catalog, Logger: logger, DialReadIndexes: p.dialReadIndexes,
-		Connect: func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
+		Store:               p.store,
+		Catalog:             p.env.Catalog,
+		Logger:              logger,
+		DialReadIndexes:     p.dialReadIndexes,
+		Connect:             func(address string) (grpc.ClientConnInterface, error) { return p.env.Peers.GetConnection(address) },
+		RefreshGate:         p.env.Gate.ObserveDowngrade,
+		GetMaxRecordVersion: p.env.Gate.GetMaxRecordVersion,
 	})
 	p.env.HTTP.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	p.env.HTTP.HandleFunc(

@@ -101,6 +101,7 @@ func (c *Client) IsAwaitingOwner(log uint32) bool {
 // storeStatus caches an owner's answer; nil clears the cache.
 func (c *Client) storeStatus(route *route, response *seguepb.AppendStatus) (status *appendStatus) {
 	if response != nil {
+		c.versions.observeStatus(response)
 		status = &appendStatus{response, c.config.Clock()}
 	}
 	route.status.Store(status)
@@ -114,6 +115,9 @@ func (c *Client) AppendIf(ctx context.Context, request *Request) (sequence uint6
 	if response := request.batchResponse; response != nil {
 		request.batchResponse = nil
 		return response.GetSequence(), request.applyResponse(response)
+	}
+	if err := c.checkVersion(ctx, request); err != nil {
+		return 0, err
 	}
 	message := request.encodeMessage()
 	byteCount, err := validateRequest(message)

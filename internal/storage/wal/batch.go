@@ -103,7 +103,8 @@ func (c *Client) prepareBatchedAttempts(requests []*Request) (attempts []batched
 		statuses[index] = c.getLog(request.Log).getCachedStatus()
 		// A delay would make a write that has read conflict more often.
 		// A batch has no headers, so it cannot ask for the filters of revocations.
-		if statuses[index] == nil || request.PrecedesRead() || request.MatchesFilter != nil {
+		if statuses[index] == nil || request.PrecedesRead() || request.MatchesFilter != nil ||
+			!c.isVersionChecked(request) {
 			return nil, 0
 		}
 		interval = max(interval, time.Duration(statuses[index].GetBatchIntervalMs())*time.Millisecond)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -35,6 +36,10 @@ type ClientConfig struct {
 	Connect func(address string) (grpc.ClientConnInterface, error)
 	// DialReadIndexes connects to a node's Server.ServeReadIndexes. Without it, TryReadIndexes returns nil.
 	DialReadIndexes func(ctx context.Context, address string) (FramedConnection, error)
+	// RefreshGate, if set, makes GetMaxRecordVersion reflect each downgrade that has begun before the call.
+	RefreshGate func(ctx context.Context) error
+	// GetMaxRecordVersion returns the highest record version that the latest known gate admits. It must not block.
+	GetMaxRecordVersion func() format.Version
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Clock defaults to the boot-time clock.
@@ -54,6 +59,7 @@ type Client struct {
 	localServer     atomic.Pointer[Server]
 	batches         openBatches
 	windowLimiter   *windowLimiter
+	versions        versionChecks
 	// unsentNoticeCount counts the notices of ForgetRequestPrefix in transit.
 	unsentNoticeCount atomic.Int64
 	// totalTailMemory bounds the records that range reads have from the owners of all logs.
@@ -77,7 +83,7 @@ func NewClient(config ClientConfig) *Client {
 	client := &Client{config: config, ctx: ctx, cancel: cancel}
 	client.windowLimiter, client.totalTailMemory = newWindowLimiter(), newRecordMemory()
 	client.batches.byKey = map[batchKey]*appendBatch{}
-	client.directoryReads.execute = client.fetchDirectory
+	client.directoryReads.execute, client.versions.gateReads.execute = client.fetchDirectory, client.refreshGate
 	return client
 }
 

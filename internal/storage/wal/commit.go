@@ -57,7 +57,7 @@ func (t *term) getStatus() *seguepb.AppendStatus {
 	return &seguepb.AppendStatus{
 		EndSequence: t.tail.getEnd(), Backpressure: t.checkBackpressureLocked(100) || refuse,
 		Token:           &seguepb.AppendToken{Term: t.nonce, AdmittedCount: t.admittedCount},
-		DamagedSequence: t.getDamagedSequence(),
+		DamagedSequence: t.getDamagedSequence(), ChecksVersions: true,
 		BatchIntervalMs: uint32(t.pacer.getInterval(t.config.Clock()).Milliseconds()),
 	}
 }

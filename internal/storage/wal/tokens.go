@@ -37,6 +37,7 @@ func (l *logClient) fetchToken(
 		route := l.route.Load()
 		response, err := callOwner(ctx, l, route, attemptTimeout, method, request)
 		if err == nil {
+			l.versions.observeStatus(response)
 			return response.GetToken(), nil
 		}
 		if !syncutil.SleepOrWake(ctx, delay, route.replaced) {
