@@ -42,6 +42,7 @@ type Budget struct {
 	searchLatencies       []uint32
 	searchP99Milliseconds float32
 	requiredRate          float64
+	workerCount           int
 	// limitedTime is when a request last waited for the rate, and waitTime when one last waited for either limit.
 	limitedTime, waitTime time.Time
 }
@@ -53,11 +54,11 @@ func newBudget(termEnded <-chan struct{}, isDisabled bool, logger *slog.Logger) 
 	}
 }
 
-// setConversionLimit removes the limit if bytesPerSecond is 0.
-func (b *Budget) setConversionLimit(bytesPerSecond uint64) {
+// setLimits removes the limit of conversion if conversionBytesPerSecond is 0.
+func (b *Budget) setLimits(conversionBytesPerSecond uint64, workerCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.conversionLimit = cmp.Or(float64(bytesPerSecond), math.Inf(1))
+	b.conversionLimit, b.workerCount = cmp.Or(float64(conversionBytesPerSecond), math.Inf(1)), workerCount
 }
 
 // SetRequiredRate sets the rate that compaction needs to keep up with the writes.
@@ -149,7 +150,7 @@ func (b *Budget) Run(ctx context.Context) {
 }
 
 func (b *Budget) stepLocked() {
-	b.observation.RequiredRate = b.requiredRate
+	b.observation.RequiredRate, b.observation.WorkerCount = b.requiredRate, b.workerCount
 	if congestion := b.controller.Step(b.observation); congestion != "" {
 		b.logger.Info(
 			"budget lowered",

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/state"
 )
 
@@ -65,8 +66,8 @@ func (r *Runner) WaitForJobs() { r.running.Wait() }
 // RefreshLocked reads the nodes and the operator's limit, and cancels the attempts that can no longer commit.
 func (r *Runner) RefreshLocked(now time.Time) {
 	record := r.cluster.Record
-	r.Budget.setConversionLimit(record.GetConversionLimitBytesPerSecond())
 	r.Pool.refresh(r.cluster.Host.ListNodes(), record.GetGate(), now)
+	r.Budget.setLimits(record.GetConversionLimitBytesPerSecond(), len(r.Pool.ListWorkers(node.CapabilityCompact)))
 	for _, attempts := range r.attempts {
 		for _, attempt := range attempts {
 			isConversion := attempt.Task.GetConversion() && attempt.Task.GetRehearsal() == nil

@@ -28,6 +28,7 @@ type simulation struct {
 	// hostNoise is the standard deviation of logHostSlowdown, which lasts about a second.
 	hostNoise, logHostSlowdown float64
 	stepCount                  int
+	workerCount                int
 	// delayed is the observation that reports have not delivered yet.
 	delayed Observation
 }
@@ -53,7 +54,10 @@ func (s *simulation) run(duration time.Duration) (throughput, worstP99 float64) 
 		offered := min(s.controller.GetRate()/mebibyte, s.demand)
 		used := min(offered, s.capacity)
 		overload := max(min(offered/s.capacity, 1.2)-0.8, 0) / 0.2
-		next, slowdown := Observation{RequiredRate: s.requiredRate * mebibyte}, s.searchSlowdown
+		next, slowdown := Observation{
+			RequiredRate: s.requiredRate * mebibyte,
+			WorkerCount:  s.workerCount,
+		}, s.searchSlowdown
 		var searchLatencies []uint32
 		if s.stepCount++; s.burstSlowdown > 0 && s.stepCount%20 < 2 {
 			slowdown *= s.burstSlowdown
