@@ -1540,8 +1540,11 @@ type Manifest struct {
 	// By snapshot ID, in the last manifest that a creation swaps. A repair that finds no entry in the directory needs it.
 	// Releases up to 0.6.0 keep it, and neither set nor remove it.
 	SnapshotRemovals map[string]*SnapshotRemovals `protobuf:"bytes,31,rep,name=snapshot_removals,json=snapshotRemovals,proto3" json:"snapshot_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When the last flush or advance began, by its leader's clock. A later leader continues the flush interval from it.
+	// Releases up to 0.7.0 keep it, and do not set it.
+	FlushUnixMs   int64 `protobuf:"varint,32,opt,name=flush_unix_ms,json=flushUnixMs,proto3" json:"flush_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -1628,6 +1631,13 @@ func (x *Manifest) GetSnapshotRemovals() map[string]*SnapshotRemovals {
 		return x.SnapshotRemovals
 	}
 	return nil
+}
+
+func (x *Manifest) GetFlushUnixMs() int64 {
+	if x != nil {
+		return x.FlushUnixMs
+	}
+	return 0
 }
 
 type Snapshot struct {
@@ -2601,7 +2611,7 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xdb\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xff\x04\n" +
 	"\bManifest\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.segue.RecordHeaderR\x06header\x120\n" +
 	"\bcontents\x18\x02 \x01(\v2\x14.segue.ShardContentsR\bcontents\x12<\n" +
@@ -2610,7 +2620,8 @@ const file_seguepb_catalog_proto_rawDesc = "" +
 	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12*\n" +
 	"\x11flushed_row_count\x18\x14 \x01(\x04R\x0fflushedRowCount\x12/\n" +
 	"\fsealed_shard\x18\x1e \x01(\v2\f.segue.ShardR\vsealedShard\x12R\n" +
-	"\x11snapshot_removals\x18\x1f \x03(\v2%.segue.Manifest.SnapshotRemovalsEntryR\x10snapshotRemovals\x1aR\n" +
+	"\x11snapshot_removals\x18\x1f \x03(\v2%.segue.Manifest.SnapshotRemovalsEntryR\x10snapshotRemovals\x12\"\n" +
+	"\rflush_unix_ms\x18  \x01(\x03R\vflushUnixMs\x1aR\n" +
 	"\x0eSnapshotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.segue.ShardContentsR\x05value:\x028\x01\x1a\\\n" +

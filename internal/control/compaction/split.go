@@ -41,6 +41,7 @@ func PlanChildren(collection *seguepb.CollectionRecord, parent *seguepb.Shard) [
 // childRange. Snapshots and retired files stay with the parent.
 func FillChildManifest(child, parent *seguepb.Manifest, childRange *seguepb.HashRange) {
 	child.Contents, child.FlushedRowCount = proto.CloneOf(parent.GetContents()), parent.GetFlushedRowCount()/2
+	child.FlushUnixMs = parent.GetFlushUnixMs()
 	if child.Contents != nil {
 		child.Contents.Segments = slices.DeleteFunc(child.Contents.Segments, func(segment *seguepb.Segment) bool {
 			return getWidth(segment.GetRange()) > 0 && !schema.OverlapsRange(childRange, segment.GetRange())

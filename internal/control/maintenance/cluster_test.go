@@ -364,6 +364,7 @@ func (c *testCluster) createCollection(name string, shardCount int, metric segue
 	record := &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: []*seguepb.Field{
 		{Id: vectorFieldID, Type: seguepb.DataType_DATA_TYPE_FLOAT_VECTOR, Metric: metric},
 	}}}
+	record.CreatedUnixMs = time.Now().UnixMilli()
 	for index := range uint64(shardCount) {
 		hashRange := &seguepb.HashRange{
 			Start: index * schema.HashSpace / uint64(shardCount),

@@ -45,10 +45,22 @@ type flushState struct {
 	// changeTime is when the flush sequence last changed. dirtyTime is when the shard was first seen
 	// with possible records after that, or zero.
 	changeTime, dirtyTime time.Time
+	// inheritedTime precedes the records that the shard had when this leader first saw it. It is zero once they are
+	// flushed or known to be absent.
+	inheritedTime time.Time
 	// byteRate measures the budget cost of the flushed segments outside bulk loads.
 	byteRate rateMeter
 	// replicaCount is that of the last flush.
 	replicaCount int
+}
+
+// inheritTimes continues the intervals of an earlier leader, or of the shard's parent. Its clock may have been ahead.
+func (f *flushState) inheritTimes(record *seguepb.CollectionRecord, manifest *seguepb.Manifest, now time.Time) {
+	unixMs := max(manifest.GetFlushUnixMs(), record.GetCreatedUnixMs())
+	f.inheritedTime = now.Add(-max(now.Sub(time.UnixMilli(unixMs)), 0))
+	if manifest.GetFlushUnixMs() > 0 {
+		f.changeTime = f.inheritedTime
+	}
 }
 
 type plannedFlush struct {
@@ -93,8 +105,11 @@ func (m *Manager) scheduleFlushesLocked(now time.Time) {
 			}
 			if input.IsIdle() || input.Log.GetEndSequence() <= input.FlushSequence {
 				shard.flush.dirtyTime = time.Time{}
+				if input.Log.GetActive() {
+					shard.flush.inheritedTime = time.Time{}
+				}
 			} else {
-				shard.flush.dirtyTime = cmp.Or(shard.flush.dirtyTime, now)
+				shard.flush.dirtyTime = cmp.Or(shard.flush.dirtyTime, shard.flush.inheritedTime, now)
 				input.Age = now.Sub(shard.flush.dirtyTime)
 			}
 			switch action, endSequence := compaction.PlanFlush(input); {
@@ -182,7 +197,7 @@ func (m *Manager) getUrgentBytes(report *seguepb.LogReport) uint64 {
 func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 	shard.flush.advancing = true
 	m.advanceCount++
-	collectionID, shardID := shard.collection.ID, shard.Description.GetId()
+	collectionID, shardID, startTime := shard.collection.ID, shard.Description.GetId(), time.Now()
 	m.runner.StartJob(func() error {
 		return m.cluster.UpdateManifest(
 			m.cluster.Context,
@@ -193,7 +208,7 @@ func (m *Manager) startAdvanceLocked(shard *shardState, endSequence uint64) {
 					return catalog.ErrUnchanged
 				}
 				manifest.Contents = cmp.Or(manifest.GetContents(), &seguepb.ShardContents{})
-				manifest.Contents.FlushSequence = endSequence
+				manifest.Contents.FlushSequence, manifest.FlushUnixMs = endSequence, startTime.UnixMilli()
 				return nil
 			},
 		)
@@ -219,6 +234,7 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
 	}
 	var flushedSegments []*seguepb.Segment
+	startTime := time.Now()
 	attempt := &jobs.Attempt{Task: task, Worker: worker, Collection: shard.collection.Collection, Shard: shard.Shard}
 	m.runner.StartAttemptLocked(attempt, func(ctx context.Context, result *seguepb.TaskResult) error {
 		if previous != nil {
@@ -230,6 +246,7 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		}
 		flushedSegments = result.GetSegments()
 		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
+			manifest.FlushUnixMs = startTime.UnixMilli()
 			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
 		})
 	}, func(err error) {

@@ -100,7 +100,10 @@ func (c *collectionState) syncShards(now time.Time) {
 		}
 		if shard.stored.Manifest == nil ||
 			shard.stored.Manifest.GetContents().GetFlushSequence() != shard.GetFlushSequence() {
-			shard.flush.changeTime, shard.flush.dirtyTime = now, time.Time{}
+			shard.flush.changeTime, shard.flush.dirtyTime, shard.flush.inheritedTime = now, time.Time{}, time.Time{}
+		}
+		if shard.stored.Manifest == nil {
+			shard.flush.inheritTimes(c.Record, shard.Manifest, now)
 		}
 		shard.isStale = shard.isStale || shard.stored.Manifest != shard.Manifest || shard.stored.Collection != c.Record
 		shard.stored.Collection, shard.stored.Shard, shard.stored.Manifest = c.Record, shard.Description, shard.Manifest
