@@ -71,8 +71,6 @@ type Controller struct {
 	// slowRate is the throughput at the last decrease, or 0. isReproduced is set if the previous one was near it.
 	slowRate     float64
 	isReproduced bool
-	// isInSlowStart is set if the last increase was by slowStartIncrease.
-	isInSlowStart bool
 	// recoveryRate, unless it is 0, replaces the decreased rate when normalStepCount reaches phaseSteps.
 	recoveryRate float64
 	// normalStepCount is the number of consecutive steps without a slowdown or a pause.
@@ -136,7 +134,7 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 		c.peakThroughput = max(c.peakThroughput, c.sustainedThroughput)
 		c.recoverRate()
 		c.followDemand(observation, stepThroughput)
-	case signal.slowStepCount < phaseSteps && (!signal.isConclusive(c.isInSlowStart) || followsDecrease):
+	case signal.slowStepCount < phaseSteps && (!signal.showsQueue() || followsDecrease):
 	case followsDecrease:
 		c.pause = pause{signal: signal, slowMean: signal.mean, remainingSteps: phaseSteps, holdSteps: signal.holdSteps}
 	default:
@@ -148,8 +146,7 @@ func (c *Controller) Step(observation Observation) (congestion string) {
 
 func (c *Controller) decreaseRate(usedRate, floor float64) {
 	c.previousRate, c.rate, c.stepsSinceDecrease = c.rate, max(decreaseFactor*usedRate, floor), 0
-	c.isReproduced, c.slowRate = c.isNearSlowRate(usedRate), usedRate
-	c.isInSlowStart, c.recoveryRate = false, 0
+	c.isReproduced, c.slowRate, c.recoveryRate = c.isNearSlowRate(usedRate), usedRate, 0
 	if usedRate <= maxSteadyRatio*c.sustainedThroughput && c.stepsSinceRecovery > trialSteps {
 		c.recoveryRate = min(c.sustainedThroughput, c.previousRate)
 	}
@@ -191,16 +188,17 @@ func (c *Controller) followDemand(observation Observation, stepThroughput float6
 		idleRate = min(idleRate, c.slowRate/2)
 	}
 	target := max(initialRate, idleRate, observation.RequiredRate, min(c.rate, 2*c.throughput))
-	isLimiting := observation.Limited && stepThroughput > c.rate/2
-	if isLimiting {
+	if observation.Limited && stepThroughput > c.rate/2 {
 		target = math.Inf(1)
 	}
 	increase := min(acceleration*c.stepsSinceDecrease, maxIncrease)
-	c.isInSlowStart = false
-	switch {
+	switch limit := max(workerCount*slowStartWorkerRate, c.peakThroughput); {
 	case observation.SearchLatencies.count == 0:
-	case c.rate < max(workerCount*slowStartWorkerRate, c.peakThroughput) && !c.isNearSlowRate(c.rate):
-		increase, c.isInSlowStart = slowStartIncrease, isLimiting
+	case c.rate*(1+slowStartIncrease) <= limit && !c.isNearSlowRate(c.rate):
+		increase = slowStartIncrease
+	case c.rate < workerCount*slowStartWorkerRate && !c.isReproduced:
+		// A single slowdown at so low a rate is probably noise.
+		increase = maxSearchIncrease
 	default:
 		increase = min(increase, maxSearchIncrease)
 	}

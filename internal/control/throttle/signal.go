@@ -71,8 +71,5 @@ func (s *signal) observeStep(samples Samples, floor float64, setsBaseline bool) 
 	}
 }
 
-// isConclusive reports whether a slow step needs no confirmation. A queue grows while the rate exceeds the capacity,
-// and a slow start can have exceeded it by far.
-func (s *signal) isConclusive(isInSlowStart bool) bool {
-	return (s.measuresQueue || isInSlowStart) && s.sampleCount >= minQueueSampleCount
-}
+// showsQueue reports whether a slow step needs no confirmation. A queue grows while the rate exceeds the capacity.
+func (s *signal) showsQueue() bool { return s.measuresQueue && s.sampleCount >= minQueueSampleCount }
