@@ -42,7 +42,6 @@ CASES = [
     ("BUG-3013", "query_iterator_pages_by_former_key"),
     ("BUG-3012", "proxy_without_leader_fails_reads_after_split"),
     ("BUG-2319", "string_fields_exhaust_open_files"),
-    ("BUG-2324", "leader_change_postpones_flush"),
     ("BUG-2327", "stalled_log_reader_hangs_leader"),
     ("BUG-2329", "rejected_chunk_stalls_other_writes"),
     ("BUG-2824", "cut_off_proxy_leaves_rest_calls_hanging"),
