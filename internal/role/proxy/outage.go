@@ -207,7 +207,13 @@ func (r *read) waitForShard(ctx context.Context) error {
 	if r.hasStarted {
 		return nil
 	}
-	return r.reenterQueue(ctx, wake)
+	if err := r.reenterQueue(ctx, wake); err != nil || r.search == nil || r.compound != nil {
+		return err
+	}
+	// Without a connected replica or an earlier answer, the effort and the level factor were the larger defaults.
+	r.search.Effort, r.search.CodebookId, r.search.Probes = 0, 0, nil
+	r.prepareSearch(ctx)
+	return nil
 }
 
 // parkOnce waits for the end of one outage, or until the read is its prober.

@@ -15,6 +15,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 func refuseAsLoading(response *seguepb.ReadResponse) *seguepb.ReadResponse {
@@ -204,4 +205,22 @@ func TestInlineSearchesAreParkedAndExactWhileShardsAreRepeatedlyUnserved(t *test
 		nodes[1].hook.Store(nil)
 		clients.Wait()
 	}
+}
+
+func TestSearchThatWasParkedWithoutAConnectionGetsItsEffort(t *testing.T) {
+	nodes := startNodes(t, 1)
+	collection := makeCollection(nodes, nil)
+	r := newTestReader(t, Config{RetryTimeout: time.Hour}, collection)
+	var searches sync.WaitGroup
+	for parkedCount := range 2 {
+		searches.Go(func() {
+			plan := planSearch(collection, makeSearch(0, 5, 3))
+			plan.effort = ivf.BaseEffort
+			assert.NoError(t, r.executeRead(t.Context(), collection, &plan, &r.metrics.search, func([]*call) {}))
+		})
+		waitForOutages(t, r, 1, parkedCount)
+	}
+	r.router.applyRouting(&seguepb.Routing{Collections: []*milvusapi.Collection{makeCollection(nodes, nodes)}}, 1)
+	searches.Wait()
+	require.EqualValues(t, ivf.BaseEffort, nodes[0].lastRequest.Load().GetSearch().GetEffort())
 }

@@ -29,10 +29,13 @@ func (r *read) enterQueue() (isWaiting bool, err error) {
 // backlog of an outage is no surge, and new reads overtake its excess.
 func (r *read) reenterQueue(ctx context.Context, wake chan struct{}) error {
 	isWaiting, err := r.addTicket(channelWaiter(wake), true)
-	if isWaiting {
-		err = r.waitForTurn(ctx, wake)
+	switch {
+	case err != nil:
+		return err
+	case isWaiting:
+		return r.waitForTurn(ctx, wake)
 	}
-	return err
+	return r.refreshAdmittedRoute()
 }
 
 // channelWaiter wakes a read that has a goroutine, also if it began as an inline search.
@@ -96,6 +99,10 @@ func (r *read) acceptTurn(state ticketState) error {
 		return errSurge
 	}
 	r.wasProxyBusy = readClock()-r.ticket.turnTime >= maxShortWait
+	return r.refreshAdmittedRoute()
+}
+
+func (r *read) refreshAdmittedRoute() error {
 	newest, err := r.reader.router.findRoute(r.admittedRoute.collection)
 	// A collection that has left the routing and returned has other queues and another readWeight.
 	if err == nil && newest.queues == r.admittedRoute.queues {
