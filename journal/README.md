@@ -62,6 +62,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Removals are ordered with a replica's log](search/removal-order.md)
 - [Retained views belong to the node](search/retained-views.md)
 - [Sampling query vectors for audits](search/audit-sampling.md)
+- [The first traffic on a cold cluster](search/cold-traffic.md)
 
 ## The log and stored data
 

@@ -1791,6 +1791,60 @@ func (x *ReplicaAssignment) GetIsOverloaded() bool {
 	return false
 }
 
+// What the cluster has learned from its searches. The leader keeps it in etcd, for a restart of all nodes.
+type SearchHints struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	EffortCalibration *EffortCalibration     `protobuf:"bytes,1,opt,name=effort_calibration,json=effortCalibration,proto3" json:"effort_calibration,omitempty"`
+	// By collection ID.
+	FilterUses    map[uint64]*FilterUses `protobuf:"bytes,2,rep,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchHints) Reset() {
+	*x = SearchHints{}
+	mi := &file_seguepb_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchHints) ProtoMessage() {}
+
+func (x *SearchHints) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchHints.ProtoReflect.Descriptor instead.
+func (*SearchHints) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SearchHints) GetEffortCalibration() *EffortCalibration {
+	if x != nil {
+		return x.EffortCalibration
+	}
+	return nil
+}
+
+func (x *SearchHints) GetFilterUses() map[uint64]*FilterUses {
+	if x != nil {
+		return x.FilterUses
+	}
+	return nil
+}
+
 type FilterUses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uses          []*FilterUse           `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
@@ -1800,7 +1854,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1866,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1879,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1850,7 +1904,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1916,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1929,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1929,7 +1983,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1995,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2008,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -2025,7 +2079,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2091,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2104,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -2135,7 +2189,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2201,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2214,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -2187,7 +2241,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2253,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2266,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -2237,7 +2291,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2303,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2316,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 type CreateCollectionRequest struct {
@@ -2280,7 +2334,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2346,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2359,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2369,7 +2423,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2435,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2448,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2448,7 +2502,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2514,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2527,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2498,7 +2552,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2564,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2577,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2566,7 +2620,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2632,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2645,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2632,7 +2686,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2698,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2711,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2677,7 +2731,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2743,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2756,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2720,7 +2774,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2786,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2799,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 type CollectionRequest struct {
@@ -2757,7 +2811,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2823,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2836,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2805,7 +2859,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2871,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2884,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2876,7 +2930,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2942,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2955,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -2980,7 +3034,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3046,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3059,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -3061,7 +3115,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3127,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3140,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -3111,7 +3165,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3177,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3190,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -3180,7 +3234,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3246,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3259,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -3242,7 +3296,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3308,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3321,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -3486,7 +3540,14 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\vis_unserved\x18\x14 \x01(\bR\n" +
 	"isUnserved\x12#\n" +
 	"\ris_overloaded\x18\x15 \x01(\bR\fisOverloadedB\x1a\n" +
-	"\x18_collection_source_index\"2\n" +
+	"\x18_collection_source_index\"\xed\x01\n" +
+	"\vSearchHints\x12G\n" +
+	"\x12effort_calibration\x18\x01 \x01(\v2\x18.segue.EffortCalibrationR\x11effortCalibration\x12C\n" +
+	"\vfilter_uses\x18\x02 \x03(\v2\".segue.SearchHints.FilterUsesEntryR\n" +
+	"filterUses\x1aP\n" +
+	"\x0fFilterUsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01\"2\n" +
 	"\n" +
 	"FilterUses\x12$\n" +
 	"\x04uses\x18\x01 \x03(\v2\x10.segue.FilterUseR\x04uses\"\xd2\x01\n" +
@@ -3686,7 +3747,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3706,154 +3767,159 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*RetainedView)(nil),            // 15: segue.RetainedView
 	(*NodeDirective)(nil),           // 16: segue.NodeDirective
 	(*ReplicaAssignment)(nil),       // 17: segue.ReplicaAssignment
-	(*FilterUses)(nil),              // 18: segue.FilterUses
-	(*FilterUse)(nil),               // 19: segue.FilterUse
-	(*Routing)(nil),                 // 20: segue.Routing
-	(*CollectionRoute)(nil),         // 21: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 22: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 23: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 24: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 25: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 26: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 27: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 28: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 29: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 30: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 31: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 32: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 33: segue.CollectionRequest
-	(*CollectionState)(nil),         // 34: segue.CollectionState
-	(*Assignment)(nil),              // 35: segue.Assignment
-	(*BucketProgress)(nil),          // 36: segue.BucketProgress
-	(*GraceTimes)(nil),              // 37: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 38: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 39: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 40: segue.DrainRecord
-	nil,                             // 41: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 42: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 43: segue.NodeReport.FilterUsesEntry
-	nil,                             // 44: segue.ReadShiftReport.CallTotalsEntry
-	nil,                             // 45: segue.RequestCounts.CallCountsEntry
-	nil,                             // 46: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 47: segue.Routing.AliasesEntry
-	nil,                             // 48: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 49: segue.Routing.DatabasesEntry
-	nil,                             // 50: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 51: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 52: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 53: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 54: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 55: segue.BucketProgress.SchemaChangeCountsEntry
-	nil,                             // 56: segue.GraceTimes.CollectionsEntry
-	nil,                             // 57: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 58: segue.LogReport
-	(*RecallAudit)(nil),             // 59: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 60: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 61: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 62: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 63: segue.CollectionRecord
-	(*Manifest)(nil),                // 64: segue.Manifest
-	(*PathStep)(nil),                // 65: segue.PathStep
-	(*Schema)(nil),                  // 66: segue.Schema
-	(*SchemaChange)(nil),            // 67: segue.SchemaChange
-	(*Segment)(nil),                 // 68: segue.Segment
-	(*Shard)(nil),                   // 69: segue.Shard
-	(*Database)(nil),                // 70: segue.Database
-	(Metric)(0),                     // 71: segue.Metric
+	(*SearchHints)(nil),             // 18: segue.SearchHints
+	(*FilterUses)(nil),              // 19: segue.FilterUses
+	(*FilterUse)(nil),               // 20: segue.FilterUse
+	(*Routing)(nil),                 // 21: segue.Routing
+	(*CollectionRoute)(nil),         // 22: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 23: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 24: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 25: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 26: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 27: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 28: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 29: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 30: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 31: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 32: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 33: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 34: segue.CollectionRequest
+	(*CollectionState)(nil),         // 35: segue.CollectionState
+	(*Assignment)(nil),              // 36: segue.Assignment
+	(*BucketProgress)(nil),          // 37: segue.BucketProgress
+	(*GraceTimes)(nil),              // 38: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 39: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 40: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 41: segue.DrainRecord
+	nil,                             // 42: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 43: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 44: segue.NodeReport.FilterUsesEntry
+	nil,                             // 45: segue.ReadShiftReport.CallTotalsEntry
+	nil,                             // 46: segue.RequestCounts.CallCountsEntry
+	nil,                             // 47: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 48: segue.SearchHints.FilterUsesEntry
+	nil,                             // 49: segue.Routing.AliasesEntry
+	nil,                             // 50: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 51: segue.Routing.DatabasesEntry
+	nil,                             // 52: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 53: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 54: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 55: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 56: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 57: segue.BucketProgress.SchemaChangeCountsEntry
+	nil,                             // 58: segue.GraceTimes.CollectionsEntry
+	nil,                             // 59: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 60: segue.LogReport
+	(*RecallAudit)(nil),             // 61: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 62: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 63: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 64: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 65: segue.CollectionRecord
+	(*Manifest)(nil),                // 66: segue.Manifest
+	(*PathStep)(nil),                // 67: segue.PathStep
+	(*Schema)(nil),                  // 68: segue.Schema
+	(*SchemaChange)(nil),            // 69: segue.SchemaChange
+	(*Segment)(nil),                 // 70: segue.Segment
+	(*Shard)(nil),                   // 71: segue.Shard
+	(*Database)(nil),                // 72: segue.Database
+	(Metric)(0),                     // 73: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
 	6,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	41, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	42, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	42, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	43, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
 	13, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	58, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	43, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	39, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	59, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	60, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	60, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	44, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	40, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	61, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	62, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
 	12, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
 	10, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
-	44, // 13: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
-	45, // 14: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	46, // 15: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	45, // 13: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
+	46, // 14: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	47, // 15: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
 	14, // 16: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
 	15, // 17: segue.RunningIterations.views:type_name -> segue.RetainedView
-	61, // 18: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	62, // 19: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	63, // 18: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	64, // 19: segue.NodeDirective.logs:type_name -> segue.LogAssignment
 	17, // 20: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	20, // 21: segue.NodeDirective.routing:type_name -> segue.Routing
-	60, // 22: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	63, // 23: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	64, // 24: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	18, // 25: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	19, // 26: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 27: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	65, // 28: segue.FilterUse.path:type_name -> segue.PathStep
-	21, // 29: segue.Routing.collections:type_name -> segue.CollectionRoute
-	47, // 30: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	48, // 31: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	49, // 32: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	63, // 33: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	22, // 34: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	66, // 35: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	50, // 36: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	51, // 37: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	52, // 38: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	67, // 39: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 40: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	53, // 41: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	68, // 42: segue.CollectionState.segments:type_name -> segue.Segment
-	39, // 43: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	40, // 44: segue.Assignment.drains:type_name -> segue.DrainRecord
-	54, // 45: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	55, // 46: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
-	56, // 47: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	57, // 48: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	69, // 49: segue.ShardAssignment.shard:type_name -> segue.Shard
-	8,  // 50: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	7,  // 51: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 52: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	18, // 53: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	11, // 54: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
-	12, // 55: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	70, // 56: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	71, // 57: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	38, // 58: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	9,  // 59: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	23, // 60: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	25, // 61: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	26, // 62: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	27, // 63: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	28, // 64: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	29, // 65: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	2,  // 66: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
-	31, // 67: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	33, // 68: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	33, // 69: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	33, // 70: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	33, // 71: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	3,  // 72: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	16, // 73: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	24, // 74: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	30, // 75: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	30, // 76: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	30, // 77: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	30, // 78: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	30, // 79: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	30, // 80: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
-	32, // 81: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	34, // 82: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	34, // 83: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	34, // 84: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	63, // 85: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	4,  // 86: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	73, // [73:87] is the sub-list for method output_type
-	59, // [59:73] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	21, // 21: segue.NodeDirective.routing:type_name -> segue.Routing
+	62, // 22: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	65, // 23: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	66, // 24: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	19, // 25: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	62, // 26: segue.SearchHints.effort_calibration:type_name -> segue.EffortCalibration
+	48, // 27: segue.SearchHints.filter_uses:type_name -> segue.SearchHints.FilterUsesEntry
+	20, // 28: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 29: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	67, // 30: segue.FilterUse.path:type_name -> segue.PathStep
+	22, // 31: segue.Routing.collections:type_name -> segue.CollectionRoute
+	49, // 32: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	50, // 33: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	51, // 34: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	65, // 35: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	23, // 36: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	68, // 37: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	52, // 38: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	53, // 39: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	54, // 40: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	69, // 41: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 42: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	55, // 43: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	70, // 44: segue.CollectionState.segments:type_name -> segue.Segment
+	40, // 45: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	41, // 46: segue.Assignment.drains:type_name -> segue.DrainRecord
+	56, // 47: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	57, // 48: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
+	58, // 49: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	59, // 50: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	71, // 51: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 52: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 53: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 54: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	19, // 55: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	11, // 56: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
+	12, // 57: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	19, // 58: segue.SearchHints.FilterUsesEntry.value:type_name -> segue.FilterUses
+	72, // 59: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	73, // 60: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	39, // 61: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 62: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	24, // 63: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	26, // 64: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	27, // 65: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	28, // 66: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	29, // 67: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	30, // 68: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 69: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	32, // 70: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	34, // 71: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	34, // 72: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	34, // 73: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	34, // 74: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 75: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	16, // 76: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	25, // 77: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	31, // 78: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	31, // 79: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	31, // 80: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	31, // 81: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	31, // 82: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	31, // 83: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	33, // 84: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	35, // 85: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	35, // 86: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	35, // 87: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	65, // 88: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 89: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	76, // [76:90] is the sub-list for method output_type
+	62, // [62:76] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3868,14 +3934,14 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[7].OneofWrappers = []any{}
 	file_seguepb_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[33].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

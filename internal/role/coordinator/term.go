@@ -102,6 +102,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.scheduler.readManifest = func(key placement.ShardKey) *seguepb.Manifest { return c.readParentManifest(ctx, key) }
 	t.scheduler.restoreReportedEnds(progress.GetLogEndSequences())
 	t.restoreState(loadContext)
+	t.restoreSearchHints(loadContext)
 	t.startClock(loadContext)
 	t.scheduler.expectCoordinators(electionRegistrations)
 	if t.maintainer, err = c.newMaintainer(mirror, t.scheduler); err != nil {
@@ -132,6 +133,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(t.pollCluster)
 	t.running.Go(t.pollRegistrations)
 	t.running.Go(t.storeAssignments)
+	t.running.Go(t.storeSearchHints)
 	t.running.Go(t.recordBucketProgress)
 	return t, nil
 }

@@ -1,0 +1,3 @@
+# The first traffic on a cold cluster
+
+The leader keeps the efforts and the filter uses in etcd, so that both outlast a restart of all nodes.
