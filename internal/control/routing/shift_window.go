@@ -29,6 +29,9 @@ type ReplicaLoad struct {
 	AnsweredCount, FailedCount, ShiftedCount, ReturnedCount float64
 	// ExecutionCores is the execution time per second, and CoreCount the cores of the replicas' nodes.
 	ExecutionCores, CoreCount float64
+	// ToleratesStalls accepts missed calls if the time that the replicas have lost leaves enough for all calls. Such
+	// replicas delay searches, but their queues do not grow.
+	ToleratesStalls bool
 }
 
 // GetWindowDuration returns the time between two reports of one proxy.
@@ -68,8 +71,14 @@ func (l *ReplicaLoad) GetExecutionShare() float64 {
 
 // IsOverloaded reports whether the replicas have not kept up with the shifted reads.
 func (l *ReplicaLoad) IsOverloaded() bool {
-	return l.ShiftedCount > minShiftedShare*(l.AnsweredCount+l.FailedCount) &&
-		(l.GetMissedShare() > maxMissedShare || l.GetExecutionShare() > maxExecutionShare)
+	if l.ShiftedCount <= minShiftedShare*(l.AnsweredCount+l.FailedCount) {
+		return false
+	}
+	missedShare, executionShare := l.GetMissedShare(), l.GetExecutionShare()
+	if l.ToleratesStalls && missedShare <= severeMissedShare && missedShare+executionShare <= maxExecutionShare {
+		return false
+	}
+	return missedShare > maxMissedShare || executionShare > maxExecutionShare
 }
 
 // HasWideMargin reports whether the replicas have missed no call, and could have executed twice as many. A load without

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -32,7 +33,8 @@ type readShift struct {
 	// trial is nil unless the proxies shift the node's reads.
 	trial *readTrial
 	// failureCount counts the consecutive failed trials with equal survivors.
-	failureCount int
+	failureCount     int
+	firstFailureTime time.Time
 	// These describe the last failed trial.
 	retryTime        time.Time
 	failedSurvivors  survivorSet
@@ -57,6 +59,8 @@ type readTrial struct {
 	windowStarts map[*nodeState]*seguepb.ReadShiftReport
 	windowCount  int
 	hasPassed    bool
+	// toleratesStalls is set once the restart timeout has passed without a faster replica.
+	toleratesStalls bool
 }
 
 // shiftReadsLocked runs the trial of a node that nothing else keeps from its permit. The trial ends with the first pass
@@ -74,7 +78,8 @@ func (s *scheduler) shiftReadsLocked(node *nodeState, now time.Time) (hasPassed 
 		}
 		shift.trial = &readTrial{
 			survivors: survivors, startTime: now, startRevision: s.revision,
-			windowStarts: map[*nodeState]*seguepb.ReadShiftReport{},
+			windowStarts:    map[*nodeState]*seguepb.ReadShiftReport{},
+			toleratesStalls: shift.failureCount > 0 && now.Sub(shift.firstFailureTime) > s.config.RestartTimeout,
 		}
 	}
 	trial := shift.trial
@@ -186,8 +191,11 @@ func (s *scheduler) evaluateTrialLocked(node *nodeState, now time.Time) (hasPass
 		}
 		logger.Warn("the other replicas have not kept up with the node's searches", "backoff", backoff.String())
 		*shift = readShift{
-			failureCount: shift.failureCount + 1, retryTime: now.Add(backoff),
-			failedSurvivors: trial.survivors, overloadedShards: overloadedShards,
+			failureCount:     shift.failureCount + 1,
+			firstFailureTime: cmp.Or(shift.firstFailureTime, now),
+			retryTime:        now.Add(backoff),
+			failedSurvivors:  trial.survivors,
+			overloadedShards: overloadedShards,
 		}
 	}
 	return false
@@ -227,7 +235,8 @@ func (t *readTrial) measureWindow() (
 }
 
 // sumLoad omits the survivors whose own reads are shifted.
-func (t *readTrial) sumLoad(survivors []*nodeState) (load routing.ReplicaLoad) {
+func (t *readTrial) sumLoad(survivors []*nodeState) routing.ReplicaLoad {
+	load := routing.ReplicaLoad{ToleratesStalls: t.toleratesStalls}
 	for _, survivor := range survivors {
 		if survivor.readShift.trial != nil {
 			continue

@@ -216,3 +216,17 @@ func TestTrialsThatFailTogetherAreRepeatedOneAtATime(t *testing.T) {
 		require.NotEqual(c, c.getDirective(id).GetDrainPermitted(), c.getDirective(peerID).GetDrainPermitted())
 	})
 }
+
+func TestRestartTimeoutAcceptsAPeerThatStallsOnlyIfItHasTheTimeForAllCalls(t *testing.T) {
+	for executionUs, isPermitExpected := range map[uint64]bool{3000: true, 8000: false} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			proxy, id, peerID := startShiftingCluster(c, 2)
+			c.runLocked(func() { proxy.capacities[peerID], proxy.executionUs = 800, executionUs })
+			c.requestDrain(id)
+			time.Sleep(2 * time.Minute)
+			require.False(c, c.getDirective(id).GetDrainPermitted())
+			time.Sleep(time.Minute)
+			require.Equal(c, isPermitExpected, c.getDirective(id).GetDrainPermitted())
+		})
+	}
+}
