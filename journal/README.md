@@ -6,6 +6,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 ## Searches: the index, filters and the read path
 
 - [Verification of open cache files](search/cache-verification.md)
+- [Changing an analyzer while earlier releases can serve it](search/revised-analyzers.md)
 - [Conjunctions are evaluated from one byte per row and field](search/conjunctions.md)
 - [Memory of version 2 files, and the headroom of conversion](search/conversion-memory.md)
 - [Filters are evaluated lazily, with sorted permutations as indexes](search/filter-evaluation.md)

@@ -1,21 +1,22 @@
-# BUG-2222: the standard tokenizer divides words at combining marks
+# BUG-2222: the standard tokenizer divided words at combining marks
 
 **Finder.** An independent tester (a model), from public reports about keyword search.
 
-**Symptom.** The Thai word for "wood" matches the one for "not", and a decomposed "résumé" matches "re".
+**Symptom.** The Thai word for "wood" matched the one for "not", and a decomposed "résumé" matched "re".
 
-**Cause.** `findTokenEnd` continues a token over letters, numbers and `Other_Alphabetic`, but not over `unicode.Mark`.
+**Cause.** `findTokenEnd` continued a token over letters, numbers and `Other_Alphabetic`, but not over the other marks.
 
-**Open.** The change itself is one line. It must apply only to new fields, so a field must record it, and no record is safe while 0.6.0 can run on the cluster. A rollback to 0.6.0 stays possible throughout generation 3,
-so waiting until every node has the change does not help. These options were examined by reading, and not built:
+**Fix.** In a new field, combining marks and the two zero-width joiners continue a word. Variation selectors and enclosing marks do not, since they make an emoji of a digit.
+Stored fields keep their terms. [Revised analyzers](../search/revised-analyzers.md) has the design, which a rollback to 0.6.0 survives.
 
-| Record | After or during a rollback |
-| --- | --- |
-| A new `Tokenizer` value, or a field of `Analyzer` | `feature.CheckKnown` makes 0.6.0 refuse the whole collection. That would hit each new collection with the default analyzer. |
-| A combination of the existing filters | None of them joins tokens. |
-| A mark that 0.6.0 ignores | The proxy analyzes the query, and the node the rows. Two releases then disagree, and a search or a delete by `TEXT_MATCH` misses rows that 0.6.0 alone finds. |
-| That mark, and a feature that selects the tokenizer of each request | Right for `TEXT_MATCH`, which scans. BM25 needs both term indexes on each new node, which doubles their memory, or refuses the searches of 0.6.0's proxies. |
+**Tests.** `TestKeywordSearchKeepsWordsWithCombiningMarks` fails without the fix. `TestQueryFindsTheRowsOfTheEarlierOfItsProxyAndItsNode` covers each pair of releases,
+and `TestRevisedAnalyzerLosesNoMatchBesideAPreviousRelease` does so with their binaries.
 
-So the fix belongs to the next generation, whose gate keeps 0.6.0 out. The manual names the limit, and the `whitespace` tokenizer avoids it.
+**Cost.** These are three runs of `BuildIndex` with the english analyzer on a busy machine, for 50,000 synthetic texts of 20 words with Zipf frequencies.
 
-**Test.** `TestKnownBugStandardTokenizerDividesWordsAtCombiningMarks` is an expected failure.
+| Texts | Before | After | First version, which tested each character of each row |
+| --- | --- | --- | --- |
+| ASCII | 84 to 103 ms, 7.5 MB | 78 to 124 ms, 7.5 MB | 136 to 157 ms |
+| Devanagari, with a virama in one syllable of 8 | 390 to 395 ms, 8.5 MB | 645 to 711 ms, 11.2 MB | 1,214 to 1,376 ms |
+
+**Remains.** No analyzer normalizes Unicode, folds the final sigma, or divides at U+00A0 in `whitespace`. Each is as documented.

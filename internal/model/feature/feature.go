@@ -50,6 +50,7 @@ const (
 	// RetainedViews is the fields ReadRequest.view_pin, Iteration.expiry_bound_unix_ms and Iteration.is_finished.
 	RetainedViews
 	// StopWordOrder is a proxy's knowledge of the built-in analyzers that remove stop words before the stemmer.
+	// Proxies of 0.7.0 select the stored order by it.
 	StopWordOrder
 	// BinomialShares is ivf.ComputeShareCount for Search.returns_share, and a proxy's repeat of only the exhausted calls.
 	BinomialShares

@@ -38,11 +38,11 @@ func (s *Server) AddCollectionField(
 	if err != nil {
 		return nil, fmt.Errorf("field %.255q: %w", source.GetName(), err)
 	}
-	field.Analyzer = s.selectAddedAnalyzer(collection, field, source)
 	change := &seguepb.AlterCollectionRequest{
 		CollectionId: collection.GetCollection().GetId(), Attributes: map[string][]byte{},
 		SchemaChange: &seguepb.SchemaChange{Change: &seguepb.SchemaChange_AddedField{AddedField: field}},
 	}
+	reviseAddedField(change.Attributes, collection, field, source)
 	err = addFieldSettings(change.Attributes, &schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{source}},
 		&seguepb.Schema{Fields: []*seguepb.Field{field}})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/search/text"
 )
 
 // checkCreationIsSatisfied returns ErrAlreadyExists unless existing has the schema and each setting of creation.
@@ -45,9 +46,11 @@ func checkCreationIsSatisfied(creation *seguepb.CreateCollectionRequest, existin
 		isDefaultLevel := key == consistencyKey && string(requested) == commonpb.ConsistencyLevel_Bounded.String()
 		hasNoEffect := ignoredProperties[name] || strings.HasPrefix(key, fieldSettingsPrefix) ||
 			strings.HasPrefix(key, originalPrefix)
+		// A stored field keeps its terms.
+		isRevision := strings.HasPrefix(key, text.RevisionPrefix)
 		isStored := bytes.Equal(requested, stored) || labels[key] != nil && bytes.Equal(requested, labels[key])
 		isAlreadyOff := stored == nil && !IsLabelProperty(name) && bytes.EqualFold(requested, []byte(`"false"`))
-		if !isDefaultLevel && !hasNoEffect && !isStored && !isAlreadyOff {
+		if !isDefaultLevel && !hasNoEffect && !isRevision && !isStored && !isAlreadyOff {
 			return NewError(ErrAlreadyExists, "collection %q has another value of %.255q; alter its properties instead",
 				creation.GetName(), name)
 		}

@@ -18,7 +18,8 @@ import (
 type deleteSelection struct {
 	filter             *seguepb.Expression
 	hasPartitionFilter bool
-	// sentFilter lacks the partition's ID, and has the dynamic key of each name that has since become a field.
+	// sentFilter lacks the partition's ID, and has the dynamic key of each name that has since become a field. It has
+	// the terms of the stored analyzers, as on a proxy of an earlier release.
 	sentFilter    *seguepb.Expression
 	partitionName string
 }
@@ -36,19 +37,26 @@ func newDeleteSelection(
 		selection.filter, selection.hasPartitionFilter = filter.And(expression, partitionFilter), true
 	}
 	current := getSchema(collection)
-	if schema.FindDynamicField(current) == nil || !slices.ContainsFunc(current.GetFields(), schema.IsAdded) {
-		return selection, nil
+	var sentSchemas []*seguepb.Schema
+	if schema.FindDynamicField(current) != nil && slices.ContainsFunc(current.GetFields(), schema.IsAdded) {
+		original := proto.CloneOf(current)
+		original.Fields = slices.DeleteFunc(original.Fields, schema.IsAdded)
+		sentSchemas = append(sentSchemas, original)
 	}
-	original := proto.CloneOf(current)
-	original.Fields = slices.DeleteFunc(original.Fields, schema.IsAdded)
-	sentFilter, err := parseFilterForSchema(
-		findReservation(ctx), original, request.GetExpr(), request.GetExprTemplateValues())
-	if errors.Is(err, ErrUnavailable) {
-		return selection, err
+	if slices.ContainsFunc(current.GetFields(), (*seguepb.Field).GetEnableMatch) {
+		sentSchemas = append(sentSchemas, current)
 	}
-	// A filter that the original schema refuses had no attempt before its fields were added.
-	if err == nil {
-		selection.sentFilter = sentFilter
+	for _, sentSchema := range sentSchemas {
+		sentFilter, err := parseFilterForSchema(
+			findReservation(ctx), sentSchema, nil, request.GetExpr(), request.GetExprTemplateValues())
+		if errors.Is(err, ErrUnavailable) {
+			return selection, err
+		}
+		// A filter that the original schema refuses had no attempt before its fields were added.
+		if err == nil {
+			selection.sentFilter = sentFilter
+			break
+		}
 	}
 	return selection, nil
 }

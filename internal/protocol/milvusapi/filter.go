@@ -19,12 +19,19 @@ import (
 func parseFilter(
 	reservation *Reservation, collection *Collection, text string, templates map[string]*schemapb.TemplateValue,
 ) (*seguepb.Expression, error) {
-	return parseFilterForSchema(reservation, getSchema(collection), text, templates)
+	return parseFilterForSchema(
+		reservation,
+		getSchema(collection),
+		collection.GetCollection().GetAttributes(),
+		text,
+		templates,
+	)
 }
 
 func parseFilterForSchema(
 	reservation *Reservation,
 	collectionSchema *seguepb.Schema,
+	attributes map[string][]byte,
 	text string,
 	templates map[string]*schemapb.TemplateValue,
 ) (*seguepb.Expression, error) {
@@ -39,7 +46,13 @@ func parseFilterForSchema(
 		}
 		values[name] = value
 	}
-	expression, err := filter.ParseWithReservation(collectionSchema, text, values, reservation.reserveExpansion)
+	expression, err := filter.ParseWithReservation(
+		collectionSchema,
+		attributes,
+		text,
+		values,
+		reservation.reserveExpansion,
+	)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}

@@ -131,10 +131,11 @@ func encodeSparseVectors(values *column.Column) *schemapb.VectorField {
 
 // decodeSparseQueries returns SearchRequest.SparseQueries.
 func decodeSparseQueries(
-	collectionSchema *seguepb.Schema, field *seguepb.Field, encodedGroup []byte,
+	collection *Collection, field *seguepb.Field, encodedGroup []byte,
 ) ([]*seguepb.SparseQuery, error) {
-	input := schema.FindField(collectionSchema, field.GetBm25Function().GetInputFieldId())
-	expectedType, analyzer := commonpb.PlaceholderType_SparseFloatVector, text.NewAnalyzer(input.GetAnalyzer())
+	input := schema.FindField(getSchema(collection), field.GetBm25Function().GetInputFieldId())
+	analyzer := text.NewAnalyzer(text.GetAnalyzer(input, collection.GetCollection().GetAttributes()))
+	expectedType := commonpb.PlaceholderType_SparseFloatVector
 	if input != nil {
 		expectedType = commonpb.PlaceholderType_VarChar
 	}
@@ -152,7 +153,7 @@ func decodeSparseQueries(
 					maxStringBytes,
 				)
 			}
-			queries[index] = analyzer.CountTerms(value)
+			queries[index] = analyzer.BuildQuery(value)
 		} else if len(value) <= maxSparseTermCount*schema.SparseElementBytes {
 			schema.SortSparseElements(value)
 			if err := schema.CheckSparseVector(value); err != nil {

@@ -38,6 +38,12 @@ func (e *executor) validateSparseSearch() (int, error) {
 	return shard.GetTermColumnIndex(e.schema, field), nil
 }
 
+// findInputAnalyzer returns nil unless fieldID is the output of a BM25 function.
+func (e *executor) findInputAnalyzer(fieldID uint32) *seguepb.Analyzer {
+	return schema.FindField(e.schema, schema.FindField(e.schema, fieldID).GetBm25Function().GetInputFieldId()).
+		GetAnalyzer()
+}
+
 // executeSparseSearch is executeSearch for a sparse vector field. Each source is a part.
 func (e *executor) executeSparseSearch(hasKeys bool) error {
 	columnIndex, err := e.validateSparseSearch()
@@ -75,7 +81,9 @@ func (e *executor) executeSparseSearch(hasKeys bool) error {
 		query.MaxScore = -*search.MinDistance
 	}
 	var hits []text.Hit
-	for _, query.SparseQuery = range search.GetSparseQueries() {
+	analyzer := e.findInputAnalyzer(search.GetFieldId())
+	for _, sent := range search.GetSparseQueries() {
+		query.SparseQuery = text.ResolveQuery(analyzer, sent)
 		if hits = text.Search(hits[:0], &query, sources); e.checkpoint.ShouldStop(time.Microsecond) {
 			return e.checkpoint.Err()
 		}
@@ -112,6 +120,8 @@ func (e *executor) computeTermStatistics() error {
 		return newInvalidError("term_statistics needs the output field of a BM25 function, and no filter")
 	}
 	columnIndex := shard.GetTermColumnIndex(e.schema, field)
+	countsFragments := text.HasWholeWords(e.findInputAnalyzer(field.GetId())) &&
+		text.FindSeparator(request.GetTerms()) < 0
 	statistics := &seguepb.TermStatistics{DocumentFrequencies: make([]uint64, len(request.GetTerms()))}
 	for index := range e.sources {
 		part := e.sources[index].part
@@ -122,7 +132,15 @@ func (e *executor) computeTermStatistics() error {
 			if e.checkpoint.ShouldStop(100 * time.Nanosecond) {
 				return e.checkpoint.Err()
 			}
-			statistics.DocumentFrequencies[termIndex] += part.CountLiveRowsWithTerm(columnIndex, term, &e.checkpoint)
+			rowCount := part.CountLiveRowsWithTerm(columnIndex, term, &e.checkpoint)
+			if countsFragments {
+				// The sum would count a row twice that has both.
+				rowCount = max(
+					rowCount,
+					part.CountLiveRowsWithTerm(columnIndex, text.GetFragmentTerm(term), &e.checkpoint),
+				)
+			}
+			statistics.DocumentFrequencies[termIndex] += rowCount
 		}
 	}
 	e.response.TermStatistics = statistics

@@ -135,6 +135,7 @@ func (r *reader) findStatistics(
 	if len(request.Terms) == 0 {
 		return statistics, nil
 	}
+	request.Terms = text.CopySeparator(request.Terms, search.GetSparseQueries())
 	plan.isCount, plan.termStatistics, plan.requiredFeatures = true, request, feature.SparseSearch
 	err := r.executeRead(ctx, collection, &plan, &r.metrics.count, func(answers []*call) {
 		for _, answer := range answers {

@@ -4,6 +4,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/query/nodeindex"
+	"github.com/segue-db/segue/internal/search/text"
 )
 
 // collectionIndex is the node index of one collection, and the sources of its external uses.
@@ -23,12 +24,13 @@ func (c *component) updateIndexesLocked() {
 		}
 		index := c.indexes[collection.GetId()]
 		if index == nil {
-			index = &collectionIndex{Index: nodeindex.New(collection.GetSchema())}
+			index = &collectionIndex{Index: nodeindex.New(text.ReviseAnalyzers(collection).GetSchema())}
 		}
 		if index.collection != collection || index.sharedUses != sharedUses {
 			index.collection, index.sharedUses = collection, sharedUses
-			index.ExtendSchema(collection.GetSchema())
-			index.SetExternalUses(milvusapi.ListDeclaredTargets(collection), sharedUses)
+			revised := text.ReviseAnalyzers(collection)
+			index.ExtendSchema(revised.GetSchema())
+			index.SetExternalUses(milvusapi.ListDeclaredTargets(revised), sharedUses)
 		}
 		indexes[collection.GetId()] = index
 	}

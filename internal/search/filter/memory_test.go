@@ -28,7 +28,7 @@ func TestReservationCoversTheParsedFilter(t *testing.T) {
 	for _, term := range []string{"n == 1", "n != 1", "j != k", "id + 1 + 1 + 1 + 1 > 0", "n in {list}", "n == {text}"} {
 		text := strings.Repeat(term+" or ", 4000) + term
 		reservedBytes, startBytes := 0, readLiveBytes()
-		expression, err := ParseWithReservation(collection, text, templates, func(totalBytes int) error {
+		expression, err := ParseWithReservation(collection, nil, text, templates, func(totalBytes int) error {
 			reservedBytes = totalBytes
 			return nil
 		})
@@ -38,7 +38,7 @@ func TestReservationCoversTheParsedFilter(t *testing.T) {
 		assert.LessOrEqual(t, liveBytes, reservedBytes, term)
 
 		refusal := errors.New("no memory")
-		_, err = ParseWithReservation(collection, text, templates, func(int) error { return refusal })
+		_, err = ParseWithReservation(collection, nil, text, templates, func(int) error { return refusal })
 		require.ErrorIs(t, err, refusal)
 	}
 }

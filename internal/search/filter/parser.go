@@ -40,12 +40,13 @@ func (e *Error) Error() string {
 // or folds to true. A template value is a bool, int64, float64 or string, a slice of one of those,
 // a uint64, or an []any of template values. The error is an *Error.
 func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*seguepb.Expression, error) {
-	return ParseWithReservation(schema, text, templates, nil)
+	return ParseWithReservation(schema, nil, text, templates, nil)
 }
 
 // ParseWithReservation is Parse that calls reserve as a large expression grows, and returns an error of reserve.
+// attributes are those of the collection, which select its analyzers.
 func ParseWithReservation(
-	schema *seguepb.Schema, text string, templates map[string]any, reserve ReserveFunc,
+	schema *seguepb.Schema, attributes map[string][]byte, text string, templates map[string]any, reserve ReserveFunc,
 ) (*seguepb.Expression, error) {
 	if len(text) > MaxLength {
 		return nil, &Error{
@@ -53,7 +54,7 @@ func ParseWithReservation(
 			fmt.Sprintf("the length of %d bytes exceeds the limit of %d", len(text), MaxLength),
 		}
 	}
-	p := parser{schema: schema, text: text, templates: templates, reserve: reserve}
+	p := parser{schema: schema, attributes: attributes, text: text, templates: templates, reserve: reserve}
 	if p.advance(); p.token.kind == tokenEnd && p.err == nil {
 		return nil, nil
 	}
@@ -77,9 +78,10 @@ func ParseWithReservation(
 // parser is a precedence-climbing parser. The first error ends the token stream, so that the parse
 // functions return without checking for it.
 type parser struct {
-	schema    *seguepb.Schema
-	templates map[string]any
-	text      string
+	schema     *seguepb.Schema
+	attributes map[string][]byte
+	templates  map[string]any
+	text       string
 	// offset is the end of token.
 	offset int
 	token  token

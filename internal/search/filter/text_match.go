@@ -44,7 +44,8 @@ func (p *parser) parseTextMatch() operand {
 	if p.countValues(query.offset, len(query.constant.text)/2); p.err != nil {
 		return operand{}
 	}
-	terms := text.NewAnalyzer(subject.field.GetAnalyzer()).CountTerms([]byte(query.constant.text)).GetTerms()
+	analyzer := text.NewAnalyzer(text.GetAnalyzer(subject.field, p.attributes))
+	terms := analyzer.BuildQuery([]byte(query.constant.text)).GetTerms()
 	values := &seguepb.ValueSet{Strings: terms, Integers: []int64{minCount.constant.bits}}
 	return p.buildNode(operatorTextMatch, kindBoolean, values, subject)
 }
@@ -69,8 +70,10 @@ func (c *compiler) compileTextMatch(expression *seguepb.Expression, negated bool
 		return disjunction{}
 	}
 	match := &textMatch{subject: subject, minCount: int(values.GetIntegers()[0]), negated: negated}
-	match.terms = newValueSet(decodeValues(&seguepb.ValueSet{Strings: values.GetStrings()}))
-	match.analyzers.New = func() any { return text.NewAnalyzer(subject.analyzer) }
+	terms := text.ResolveQuery(subject.analyzer, &seguepb.SparseQuery{Terms: values.GetStrings()}).GetTerms()
+	match.terms = newValueSet(decodeValues(&seguepb.ValueSet{Strings: terms}))
+	rowAnalyzer := text.GetRowAnalyzer(subject.analyzer, values.GetStrings())
+	match.analyzers.New = func() any { return text.NewAnalyzer(rowAnalyzer) }
 	if !negated && len(match.terms.scalars) < match.minCount {
 		return disjunction{}
 	}

@@ -86,7 +86,8 @@ func (a *Analyzer) findTokenEnd(text []byte, start int) (end, separatorBytes int
 			break
 		}
 		character, size := utf8.DecodeRune(text[end:])
-		if !unicode.In(character, unicode.Letter, unicode.Number, unicode.Other_Alphabetic) {
+		isJoined := end > start && isJoiner(character) && HasWholeWords(a.definition)
+		if !isJoined && !unicode.In(character, unicode.Letter, unicode.Number, unicode.Other_Alphabetic) {
 			return end, size
 		}
 		end += size
@@ -166,18 +167,4 @@ func computeStem(word string) []byte {
 		return []byte(strings.ReplaceAll(environment.Current(), "Y", "y"))
 	}
 	return []byte(environment.Current())
-}
-
-// CountTerms returns the distinct terms of text in the order of their first occurrence, each weighted by its count.
-func (a *Analyzer) CountTerms(text []byte) *seguepb.SparseQuery {
-	query, indexes := &seguepb.SparseQuery{}, map[string]int{}
-	for term := range a.ListTerms(text) {
-		index, isKnown := indexes[string(term)]
-		if !isKnown {
-			index, indexes[string(term)] = len(query.Terms), len(query.Terms)
-			query.Terms, query.Weights = append(query.Terms, slices.Clone(term)), append(query.Weights, 0)
-		}
-		query.Weights[index]++
-	}
-	return query
 }

@@ -46,8 +46,8 @@ func TestAnalyzersHaveFrozenOutput(t *testing.T) {
 	}
 }
 
-func TestCountTermsWeighsRepeatedTerms(t *testing.T) {
-	query := NewAnalyzer(standardAnalyzer).CountTerms([]byte("Red Boot RED"))
+func TestBuildQueryWeighsRepeatedTerms(t *testing.T) {
+	query := NewAnalyzer(standardAnalyzer).BuildQuery([]byte("Red Boot RED"))
 	require.Equal(t, [][]byte{[]byte("red"), []byte("boot")}, query.GetTerms())
 	require.Equal(t, []float32{2, 1}, query.GetWeights())
 }

@@ -51,7 +51,7 @@ func BenchmarkSearch(b *testing.B) {
 		for _, termCount := range []int{1, 2, 4, 8} {
 			queries := make([]Query, queryCount)
 			for number := range queries {
-				terms := analyzer.CountTerms(values.Bytes(number * (rowCount / queryCount))).GetTerms()
+				terms := analyzer.BuildQuery(values.Bytes(number * (rowCount / queryCount))).GetTerms()
 				query := &seguepb.SparseQuery{Terms: terms[:min(termCount, len(terms))]}
 				for _, term := range query.Terms {
 					frequency := uint64(len(index.FindPostings(term, rowCount)))

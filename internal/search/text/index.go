@@ -94,7 +94,8 @@ type tokenEntry struct {
 	// key has the bytes of a token, and their count in its last byte.
 	key [2]uint64
 	// termID is removedTerm if a filter removes the token.
-	termID uint32
+	termID       uint32
+	hasFragments bool
 }
 
 const (
@@ -104,7 +105,7 @@ const (
 )
 
 // findTermID adds the term of token to x if it is new.
-func (r *rowReader) findTermID(x *Index, token []byte) uint32 {
+func (r *rowReader) findTermID(x *Index, token []byte) (termID uint32, hasFragments bool) {
 	var entry *tokenEntry
 	var padded [16]byte
 	if len(token) < len(padded) {
@@ -112,18 +113,18 @@ func (r *rowReader) findTermID(x *Index, token []byte) uint32 {
 		key := [2]uint64{binary.LittleEndian.Uint64(padded[:]), binary.LittleEndian.Uint64(padded[8:])}
 		slot, _ := bits.Mul64((key[0]^key[1]>>32^key[1]<<32)*0x9e3779b97f4a7c15, uint64(len(r.recentTokens)))
 		if entry = &r.recentTokens[slot]; entry.key == key {
-			return entry.termID
+			return entry.termID, entry.hasFragments
 		}
 		entry.key = key
 	}
-	termID := uint32(removedTerm)
+	termID, hasFragments = removedTerm, r.analyzer.hasFragments(token)
 	if term := r.analyzer.filterToken(token); len(term) > 0 {
 		termID = x.ensureTermID(term)
 	}
 	if entry != nil {
-		entry.termID = termID
+		entry.termID, entry.hasFragments = termID, hasFragments
 	}
-	return termID
+	return termID, hasFragments
 }
 
 func newIndex(analyzer *seguepb.Analyzer, tokenEntryCount int) (*Index, *rowReader) {
@@ -155,24 +156,40 @@ func (r *rowReader) readRow(postings []termPosting, x *Index, value []byte) []te
 		}
 	} else {
 		for token := range r.analyzer.listTokens(value) {
-			termID := r.findTermID(x, token)
-			if termID == removedTerm {
-				continue
+			termID, hasFragments := r.findTermID(x, token)
+			if termID != removedTerm {
+				postings = r.countTerm(postings, termID)
+				length++
 			}
-			if int(termID) == len(r.slots) {
-				r.slots = append(r.slots, 0)
+			if hasFragments {
+				postings = r.countFragments(postings, x, token)
 			}
-			if slot := int(r.slots[termID]); slot >= len(postings) || postings[slot].termID != termID {
-				r.slots[termID], postings = uint32(len(postings)), append(postings, termPosting{termID, 0})
-			}
-			postings[r.slots[termID]].payload++
-			length++
 		}
 		for index := range postings {
 			postings[index].payload |= length << 16
 		}
 	}
 	x.lengthSums = append(x.lengthSums, x.lengthSums[len(x.lengthSums)-1]+uint64(length))
+	return postings
+}
+
+// countTerm adds one occurrence to the postings of a row.
+func (r *rowReader) countTerm(postings []termPosting, termID uint32) []termPosting {
+	if int(termID) == len(r.slots) {
+		r.slots = append(r.slots, 0)
+	}
+	if slot := int(r.slots[termID]); slot >= len(postings) || postings[slot].termID != termID {
+		r.slots[termID], postings = uint32(len(postings)), append(postings, termPosting{termID, 0})
+	}
+	postings[r.slots[termID]].payload++
+	return postings
+}
+
+// countFragments adds the fragments of token to the postings of its row. They do not count in its length.
+func (r *rowReader) countFragments(postings []termPosting, x *Index, token []byte) []termPosting {
+	for term := range r.analyzer.listFragmentTerms(token) {
+		postings = r.countTerm(postings, x.ensureTermID(GetFragmentTerm(term)))
+	}
 	return postings
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/search/text"
 	"github.com/segue-db/segue/internal/storage/wal"
 	"github.com/segue-db/segue/internal/transport/unary"
 )
@@ -31,7 +32,7 @@ func (o *writeOperation) matchesFilter(encodedFilter []byte) bool {
 	if proto.Unmarshal(encodedFilter, expression) != nil || feature.CheckKnown(expression) != nil {
 		return true
 	}
-	program, err := filter.Compile(o.request.Collection.GetCollection().GetSchema(), expression)
+	program, err := filter.Compile(text.ReviseAnalyzers(o.request.Collection.GetCollection()).GetSchema(), expression)
 	if err != nil {
 		return true
 	}
