@@ -64,6 +64,14 @@ func parseFilterForSchema(
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
+// numberPrefix is not UTF-8, so no string of a client has it.
+const numberPrefix = "\xff"
+
+// NewNumberTemplate returns the template of a JSON number with all of its digits, for which the protocol has no type.
+func NewNumberTemplate(number string) *schemapb.TemplateValue {
+	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: numberPrefix + number}}
+}
+
 func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
 	switch value := template.GetVal().(type) {
 	case *schemapb.TemplateValue_BoolVal:
@@ -73,6 +81,9 @@ func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
 	case *schemapb.TemplateValue_FloatVal:
 		return value.FloatVal, nil
 	case *schemapb.TemplateValue_StringVal:
+		if number, isNumber := strings.CutPrefix(value.StringVal, numberPrefix); isNumber {
+			return decodeJSONTemplate([]byte(number))
+		}
 		return value.StringVal, nil
 	case *schemapb.TemplateValue_ArrayVal:
 		return decodeTemplateArray(value.ArrayVal)
@@ -135,7 +146,8 @@ func convertJSONValue(value any) (any, error) {
 		if unsigned, err := strconv.ParseUint(typed.String(), 10, 64); err == nil {
 			return unsigned, nil
 		}
-		return jsonvalue.ParseDouble(typed.String())
+		_, err := jsonvalue.ParseDouble(typed.String())
+		return typed, err
 	case []any:
 		return convertElements(typed, convertJSONValue)
 	}

@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/localcluster"
+)
+
+func TestQueryNodesOfAPreviousReleaseAnswerAFilterWithALongNumber(t *testing.T) {
+	directory := getPreviousDirectory(t)
+	t.Parallel()
+	config := makeMinimalConfig()
+	config.Generation = localcluster.NewGeneration
+	c := startCluster(t, config)
+	c.callTextCollection("collections/create", `"dimension": 2, "consistencyLevel": "Strong"`)
+	c.callTextCollection("entities/insert", `"data": [{"id": 1, "vector": [1, 2], "amount": 0.12345678901234567891},
+		{"id": 2, "vector": [1, 2], "amount": 0.12345678901234567892}, {"id": 3, "vector": [1, 2], "amount": 1}]`)
+	requireKeys := func(expected string) {
+		for _, filter := range []string{"amount == 0.12345678901234567891", "amount <= 0.12345678901234567891"} {
+			rows := c.callTextCollection("entities/query", `"filter": "`+filter+`"`)
+			require.JSONEq(t, expected, rows.Get("#.id").Raw, filter)
+		}
+	}
+	requireKeys("[1]")
+
+	require.NoError(t, c.UpdateConfig(func(config *localcluster.Config) { config.Binaries = listServers(directory) }))
+	for _, node := range c.readState().Nodes {
+		if node.Role == localcluster.RoleQuery {
+			require.NoError(t, c.RestartNode(c.ctx, node.ID, localcluster.NodeOptions{}))
+		}
+	}
+	requireKeys("[1, 2]")
+}
