@@ -111,9 +111,12 @@ func (s *Server) qualifyRequest(ctx context.Context, method string, request prot
 	return ctx, err
 }
 
-// qualifyNewName returns the name that a rename gives, which can be in another database.
-func (s *Server) qualifyNewName(ctx context.Context, request *milvuspb.RenameCollectionRequest) (string, error) {
+// findRenameTarget returns the name that a rename gives, which can be in another database.
+func (s *Server) findRenameTarget(
+	ctx context.Context,
+	request *milvuspb.RenameCollectionRequest,
+) (access.Scope, error) {
 	ctx, err := s.SelectDatabase(ctx, "RenameCollection", cmp.Or(request.GetNewDBName(), getDatabase(ctx)))
-	return catalog.QualifyName(getDatabase(ctx), request.GetNewName()),
+	return access.Scope{Database: getDatabase(ctx), Collection: request.GetNewName()},
 		cmp.Or(err, checkName("collection", request.GetNewName()))
 }
