@@ -22,7 +22,7 @@ VENV := .venv
 TOOLS := $(CURDIR)/.cache/tools
 CLIENTS := .cache/pymilvus2/installed .cache/pymilvus3/installed test/clients/node/node_modules/.package-lock.json .cache/java/compiled
 
-.PHONY: help verify verify-secure test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients build-clients test-clients-current test-clients-pymilvus2 build-releases test-kubernetes test-known-bugs lint format generate install dist clean
+.PHONY: help verify verify-secure test-broken-builds fixtures test-cross-version build demo test test-fast test-race test-clients build-clients test-clients-current test-clients-pymilvus2 test-clients-slow build-releases test-kubernetes test-known-bugs lint format generate install dist clean
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-20s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
@@ -53,17 +53,20 @@ test-broken-builds: ## Show that verify detects servers with deliberate defects 
 test-race: ## Run the unit and property tests under the race detector (needs a C compiler).
 	go test -race -short -timeout 30m $(RACE_PACKAGES)
 
-test-clients: test-clients-current test-clients-pymilvus2 ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20, Java 17, Maven and curl).
+test-clients: test-clients-current test-clients-pymilvus2 ## Test with the unmodified Milvus clients (needs Python 3.11, Node 20, Java 17, Maven and curl; one test needs nginx).
 
 build-clients: $(CLIENTS)
 	CGO_ENABLED=0 go -C test/clients/go build -o $(CURDIR)/bin/go-client-test .
 
 # Each worker starts clusters of its own.
 test-clients-current: build build-clients
-	.cache/pymilvus3/bin/pytest -q -n 3 --dist worksteal --durations 10 test/clients/python
+	.cache/pymilvus3/bin/pytest -q -n 3 --dist worksteal --durations 10 test/clients/python -m "not slow"
 
 test-clients-pymilvus2: build build-clients
-	.cache/pymilvus2/bin/pytest -q test/clients/python -m pymilvus
+	.cache/pymilvus2/bin/pytest -q test/clients/python -m "pymilvus and not slow"
+
+test-clients-slow: build build-clients ## Upgrade under the clients with the default wait for iterators (about 9 minutes).
+	.cache/pymilvus3/bin/pytest -q test/clients/python -m slow
 
 test-known-bugs: build build-releases $(CLIENTS) ## Show the known issues as expected failures (needs what test-clients does, Linux, minio and what test-kubernetes does).
 	go test -count=1 -v -run '^TestKnownBug' $$(git grep -l '^func TestKnownBug' '*.go' | xargs -n 1 dirname | sort -u | sed 's|^|./|')

@@ -8,6 +8,6 @@
 
 **Fix.** The guide names `underscores_in_headers on;`. No server can fix it: the call that arrives equals a valid one without a key.
 
-**Test.** None in the project, whose tests have no nginx. With nginx and the Java SDK, a script stored one row with that directive, and still applied the resend twice without it.
+**Test.** `test_resent_java_insert_applies_once_only_with_the_documented_directive` reads the directive from the guide, and runs the Java SDK through nginx. It requires one row with it, and two without it. CI unpacks Debian's nginx.
 
 **Cost.** None.

@@ -133,11 +133,16 @@ def check_old_binary_is_refused(
         assert "generation 2" in result.stderr
 
 
+# By default, each restart of a query node waits a minute for the iterators that the
+# programs close before their end. With 200ms, paused iterators get no such protection.
+@pytest.mark.parametrize(
+    "iterator_pause", ["200ms", pytest.param(None, marks=pytest.mark.slow)]
+)
 def test_client_works_through_upgrade_rollback_and_conversion(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, iterator_pause: str | None
 ) -> None:
-    # The programs close iterators before their end, each of which would delay a restart by a minute.
-    monkeypatch.setenv("SEGUE_ITERATOR_PAUSE", "200ms")
+    if iterator_pause:
+        monkeypatch.setenv("SEGUE_ITERATOR_PAUSE", iterator_pause)
     with start_cluster(tmp_path / "cluster", generation=1) as cluster:
         old_commands = {
             node["role"]: node["command"] for node in cluster.read_state()["nodes"]
