@@ -168,13 +168,11 @@ func (s *openSegment) forEachCoveredRow(
 		return err
 	}
 	keys, checkpoint := s.GetKeys(), preempt.NewCheckpoint(ctx)
-	for row := range keys.Len() {
-		if checkpoint.ShouldStop(30 * time.Nanosecond) {
+	for row := 0; row < keys.Len(); row += keyindex.BatchSize {
+		if checkpoint.ShouldStop(keyindex.BatchSize * 15 * time.Nanosecond) {
 			return checkpoint.Err()
 		}
-		if tombstones.CoversRow(keys.Bytes(row), schema.Position(positions.Int64(row))) {
-			visit(uint32(row))
-		}
+		tombstones.VisitCoveredRows(keys, &positions, row, visit)
 	}
 	return s.verifier.VerifyBytes(positions.Data)
 }

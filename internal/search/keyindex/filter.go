@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"github.com/segue-db/segue/internal/base/simd"
 	"github.com/segue-db/segue/internal/format/tombstone"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
@@ -28,6 +29,11 @@ func (f KeyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
 func (f KeyFilter) locateHash(hash Hash) (word *atomic.Uint64, mask uint64) {
 	index, _ := bits.Mul64(uint64(hash), uint64(len(f.words)))
 	return &f.words[index], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
+}
+
+func (f KeyFilter) prefetchHash(hash Hash) {
+	word, _ := f.locateHash(hash)
+	simd.PrefetchValue(word)
 }
 
 // AddKeys adds each row of keys.

@@ -52,25 +52,78 @@ func MergeStreams(streams []tombstone.Stream, maxKeyBytes int) *Tombstones {
 	var last *tombstonePart
 	t.filter = NewKeyFilter(remainingCount)
 	for _, stream := range streams {
-		stream.Visit(func(key []byte, position schema.Position) {
-			hash := HashKey(key)
-			if part, row := t.findKey(key, hash); part != nil {
-				part.Positions[row] = max(part.Positions[row], position)
-			} else {
-				if last == nil || len(last.Keys.Data)+len(key) > maxKeyBytes {
-					last = t.addPart(stream.Layout, remainingCount, min(remainingBytes, maxKeyBytes))
-				}
-				word, mask := t.filter.locateHash(hash)
-				word.Or(mask)
-				last.Keys.Append(key)
-				last.index.Insert(&last.Keys, len(last.Positions), hash)
-				last.Positions = append(last.Positions, position)
+		batch := tombstone.Set{Keys: stream.Layout}
+		batch.Keys.Data, batch.Keys.Offsets = nil, nil
+		mergeBatch := func() {
+			var hashes [BatchSize]Hash
+			for row := range batch.Positions {
+				hashes[row] = HashKey(batch.Keys.Bytes(row))
+				t.filter.prefetchHash(hashes[row])
+				t.prefetchSlots(hashes[row])
 			}
-			remainingCount--
-			remainingBytes -= len(key)
+			for batchRow, position := range batch.Positions {
+				key, hash := batch.Keys.Bytes(batchRow), hashes[batchRow]
+				if part, row := t.findKey(key, hash); part != nil {
+					part.Positions[row] = max(part.Positions[row], position)
+				} else {
+					if last == nil || len(last.Keys.Data)+len(key) > maxKeyBytes {
+						last = t.addPart(stream.Layout, remainingCount, min(remainingBytes, maxKeyBytes))
+					}
+					word, mask := t.filter.locateHash(hash)
+					word.Or(mask)
+					last.Keys.Append(key)
+					last.index.Insert(&last.Keys, len(last.Positions), hash)
+					last.Positions = append(last.Positions, position)
+				}
+				remainingCount--
+				remainingBytes -= len(key)
+			}
+			batch.Keys.Data, batch.Keys.Offsets = batch.Keys.Data[:0], batch.Keys.Offsets[:0]
+			batch.Positions = batch.Positions[:0]
+		}
+		stream.Visit(func(key []byte, position schema.Position) {
+			batch.Keys.Append(key)
+			if batch.Positions = append(batch.Positions, position); len(batch.Positions) == BatchSize {
+				mergeBatch()
+			}
 		})
+		mergeBatch()
 	}
 	return t
+}
+
+func (t *Tombstones) prefetchSlots(hash Hash) {
+	for index := range t.parts {
+		t.parts[index].index.Prefetch(hash)
+	}
+}
+
+// VisitCoveredRows is CoversRow for the rows from firstRow on, at most BatchSize, whose cache misses it overlaps.
+func (t *Tombstones) VisitCoveredRows(keys, positions *column.Column, firstRow int, visit func(row uint32)) {
+	if len(t.parts) == 0 {
+		return
+	}
+	var hashes [BatchSize]Hash
+	rowCount := min(BatchSize, keys.Len()-firstRow)
+	for offset := range rowCount {
+		hashes[offset] = HashKey(keys.Bytes(firstRow + offset))
+		t.filter.prefetchHash(hashes[offset])
+	}
+	var offsets [BatchSize]uint8
+	passedOffsets := offsets[:0]
+	for offset, hash := range hashes[:rowCount] {
+		if word, mask := t.filter.locateHash(hash); word.Load()&mask == mask {
+			passedOffsets = append(passedOffsets, uint8(offset))
+			t.prefetchSlots(hash)
+		}
+	}
+	for _, offset := range passedOffsets {
+		row := firstRow + int(offset)
+		part, partRow := t.findKey(keys.Bytes(row), hashes[offset])
+		if part != nil && schema.Position(positions.Int64(row)) < part.Positions[partRow] {
+			visit(uint32(row))
+		}
+	}
 }
 
 func (t *Tombstones) addPart(layout column.Column, capacity, capacityBytes int) *tombstonePart {
