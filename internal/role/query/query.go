@@ -34,6 +34,9 @@ const (
 	// Retained views may take 1/retainedViewsDivisor of the memory limit.
 	retainedViewsDivisor = 8
 	prefetchConcurrency  = 2
+	// The first loads download one part of 4 MiB at a time for each memoryBytesPerLoadPart of the memory limit, and at
+	// most maxLoadPartCount, which fill a link of 20 Gbit/s.
+	memoryBytesPerLoadPart, maxLoadPartCount = 256 << 20, 32
 	// prefetchRetention covers the time from a prefetch to the load that follows its commit.
 	prefetchRetention = 30 * time.Second
 )
@@ -95,6 +98,10 @@ func New(env *node.Env, config Config) node.Component {
 	c.replicas.Store(&map[replicaKey]*replica{})
 	c.resultBytes = semaphore.NewWeighted(maxNodeResultBytes)
 	c.budget = memory.NewBudget()
+	// RLIMIT_DATA would count the buffers, which no budget covers.
+	if !memory.HasMappingLimit() {
+		env.Cache.LimitLoadDownloads(int(min(c.budget.GetLimitBytes()/memoryBytesPerLoadPart, maxLoadPartCount)))
+	}
 	c.budget.ObserveRefusal, c.budget.EvictDownTo = c.observeRefusal, env.Cache.GetResidency().EvictDownTo
 	env.Cache.GetResidency().Enable(c.budget.ReadEvictableLimits)
 	c.views = shard.NewViewCache(func() int { return int(c.budget.GetLimitBytes() / retainedViewsDivisor) })

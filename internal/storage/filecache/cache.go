@@ -22,6 +22,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -36,6 +37,8 @@ type Cache struct {
 	buffers   bufferPool
 	// downloadBytes bounds the bytes of the parts that are being downloaded.
 	downloadBytes atomic.Pointer[semaphore.Weighted]
+	// loadDownloads replaces downloadBytes for first loads, unless it is nil.
+	loadDownloads atomic.Pointer[loadDownloadLimit]
 
 	// GetMemoryUsage can be replaced before the first Open.
 	GetMemoryUsage func() memory.Usage
@@ -82,6 +85,29 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 // at least one. Several small files share the bytes of one part.
 func (c *Cache) LimitDownloads(partCount int) {
 	c.downloadBytes.Store(semaphore.NewWeighted(int64(max(partCount, 1)) * partBytes))
+}
+
+// loadDownloadLimit has the bytes of partCount parts.
+type loadDownloadLimit struct {
+	bytes     *semaphore.Weighted
+	partCount int
+}
+
+// LimitLoadDownloads gives the downloads whose context has a preempt.Pool a limit of their own: partsPerLoadGoroutine
+// parts for each goroutine that the pool allows, and at most maxPartCount. So a long first load delays no other file.
+func (c *Cache) LimitLoadDownloads(maxPartCount int) {
+	partCount := max(maxPartCount, 1)
+	c.loadDownloads.Store(&loadDownloadLimit{semaphore.NewWeighted(int64(partCount) * partBytes), partCount})
+}
+
+// selectDownloadLimit returns the limit for a part of length bytes, and the part's weight in it.
+func (c *Cache) selectDownloadLimit(ctx context.Context, length int) (limit *semaphore.Weighted, weight int64) {
+	pool, loads := preempt.GetPool(ctx), c.loadDownloads.Load()
+	if pool == nil || loads == nil {
+		return c.downloadBytes.Load(), int64(length)
+	}
+	allowedCount := min(partsPerLoadGoroutine*max(pool.GetLimit(), 1), loads.partCount)
+	return loads.bytes, int64(length) * int64(loads.partCount) / int64(allowedCount)
 }
 
 // GetOpenBytes returns the size of the files that are open or being opened.
