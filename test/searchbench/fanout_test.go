@@ -3,7 +3,10 @@ package searchbench
 import (
 	"fmt"
 	"runtime"
+	"runtime/pprof"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/segue-db/segue/internal/query/executor"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -32,24 +35,46 @@ func BenchmarkFanOut(b *testing.B) {
 		c.refreshViews()
 	}
 	runtime.GC()
-	totals := make([]replayTotals, len(cases))
-	for query := 0; b.Loop(); query++ {
-		index := drawCase(cases, query)
-		request, _ := c.makeRequest(&cases[index], 100+query)
-		c.replaySearch(&cases[index], request, &totals[index], evicted)
-	}
-	var callTime, rankTime, probeBytes float64
+	b.Run("mix", func(b *testing.B) {
+		totals := [2][]replayTotals{make([]replayTotals, len(cases)), make([]replayTotals, len(cases))}
+		// Both encodings get the same queries, but not while the caches have their lists.
+		for step := range 2 * b.N {
+			encoding := step % 2
+			query := (step/2 + encoding*b.N/2) % b.N
+			index := drawCase(cases, query)
+			cases[index].hasUnpackedProbes = encoding == 0
+			// The option -tagfocus of pprof selects a case or an encoding.
+			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(),
+				pprof.Labels("case", cases[index].name, "encoding", encodingNames[encoding])))
+			request, _ := c.makeRequest(&cases[index], 100+query)
+			c.replaySearch(&cases[index], request, &totals[encoding][index], evicted)
+		}
+		for index, unpacked := range totals[0] {
+			packed := totals[1][index]
+			assert.Equal(b, unpacked.distanceChecksum, packed.distanceChecksum, cases[index].name)
+			assert.Equal(b, unpacked.codeCount, packed.codeCount, cases[index].name)
+		}
+		for encoding := 0; encoding < len(totals) && b.N > 1; encoding++ {
+			printCallCosts(encodingNames[encoding], cases, totals[encoding])
+		}
+	})
+}
+
+var encodingNames = [2]string{"unpacked", "packed"}
+
+func printCallCosts(encodingName string, cases []searchCase, totals []replayTotals) {
+	const format = "%-8s %-10s %6.1f call-µs %5.1f rank-µs %6.0f probe-bytes %6.0f lists\n"
+	var sums [4]float64
 	for index, total := range totals {
-		count, weight := max(total.searchCount, 1), cases[index].weight
-		fmt.Printf("%-14s %6.1f call-µs %5.1f rank-µs %6.0f lists %6.0f probe-bytes %5.2f level-factor\n",
-			cases[index].name, total.shardTime.Seconds()*1e6/count, total.rankTime.Seconds()*1e6/count,
-			float64(total.listCount)/count, float64(total.probeBytes)/count, cases[index].levelFactor.GetFactor())
-		callTime += weight * total.shardTime.Seconds() * 1e6 / count
-		rankTime += weight * total.rankTime.Seconds() * 1e6 / count
-		probeBytes += weight * float64(total.probeBytes) / count
+		means := [4]float64{
+			total.shardTime.Seconds() * 1e6, total.rankTime.Seconds() * 1e6, float64(total.probeBytes),
+			float64(total.listCount),
+		}
+		for column := range means {
+			means[column] /= max(total.searchCount, 1)
+			sums[column] += cases[index].weight * means[column]
+		}
+		fmt.Printf(format, encodingName, cases[index].name, means[0], means[1], means[2], means[3])
 	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(callTime, "call-µs")
-	b.ReportMetric(rankTime, "rank-µs")
-	b.ReportMetric(probeBytes, "probe-bytes")
+	fmt.Printf(format, encodingName, "mix", sums[0], sums[1], sums[2], sums[3])
 }

@@ -3,6 +3,7 @@ package searchbench
 import (
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"runtime"
 	"runtime/pprof"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/dev/dataset"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/query/executor"
 )
 
@@ -45,6 +47,8 @@ type replayTotals struct {
 	listCount, codeCount, rowCount int
 	candidateCount                 int
 	probeBytes                     int
+	// distanceChecksum does not depend on the order of the searches.
+	distanceChecksum uint32
 }
 
 // addWork adds sign times the work of all replicas so far.
@@ -80,6 +84,7 @@ func (c *collection) replaySearch(s *searchCase, request *seguepb.ReadRequest, t
 		start = time.Now()
 		response := c.executeRequest(shardIndex, request)
 		totals.shardTime += time.Since(start)
+		totals.distanceChecksum += crc32.ChecksumIEEE(column.Cast[byte](response.Distances))
 		executor.ReleaseResponse(response)
 	}
 	totals.addWork(c, 1)

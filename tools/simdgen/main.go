@@ -40,6 +40,7 @@ func main() {
 	emitPrefetchElements()
 	emitCountAtMost()
 	emitMaskRange()
+	emitExpandFields()
 	emitRankKeys()
 	emitQuantizeRoots()
 	emitScoreNibbleRows()

@@ -90,6 +90,9 @@ func countAtMostAVX2(values *byte, count int, limit uint64) int
 func maskRangeAVX2(values *byte, masks *uint64, maskCount int, low uint64, width uint64) int
 
 //go:noescape
+func expandFieldsBMI2(values *byte, mask uint64, data *byte, position uint64, width uint64, base uint64)
+
+//go:noescape
 func rankKeysAVX2(keys *int32, ranks *int32, count int)
 
 //go:noescape

@@ -2676,6 +2676,165 @@ mask:
 	VZEROUPPER
 	RET
 
+// func expandFieldsBMI2(values *byte, mask uint64, data *byte, position uint64, width uint64, base uint64)
+// Requires: BMI2, POPCNT
+TEXT ·expandFieldsBMI2(SB), NOSPLIT, $0-48
+	MOVQ    values+0(FP), AX
+	MOVQ    mask+8(FP), CX
+	MOVQ    data+16(FP), DX
+	MOVQ    position+24(FP), BX
+	MOVQ    width+32(FP), SI
+	MOVQ    base+40(FP), DI
+	MOVQ    $0x0101010101010101, R8
+	IMULQ   R8, DI
+	MOVQ    $-1, R9
+	BZHIQ   SI, R9, R9
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, (AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 8(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 16(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 24(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 32(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 40(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, R11
+	SHRQ    $0x03, R11
+	MOVQ    (DX)(R11*1), R10
+	MOVQ    BX, R11
+	ANDQ    $0x07, R11
+	SHRXQ   R11, R10, R10
+	MOVQ    SI, R11
+	IMULQ   R9, R11
+	PDEPQ   R11, R10, R10
+	POPCNTQ R11, R11
+	ADDQ    R11, BX
+	ADDQ    DI, R10
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, R10
+	MOVQ    R10, 48(AX)
+	PDEPQ   R8, CX, SI
+	SHRQ    $0x08, CX
+	MOVQ    BX, CX
+	SHRQ    $0x03, CX
+	MOVQ    (DX)(CX*1), DX
+	MOVQ    BX, CX
+	ANDQ    $0x07, CX
+	SHRXQ   CX, DX, DX
+	MOVQ    SI, CX
+	IMULQ   R9, CX
+	PDEPQ   CX, DX, DX
+	POPCNTQ CX, CX
+	ADDQ    CX, BX
+	ADDQ    DI, DX
+	XORQ    R8, SI
+	IMUL3Q  $0x000000ff, SI, SI
+	ORQ     SI, DX
+	MOVQ    DX, 56(AX)
+	RET
+
 // func rankKeysAVX2(keys *int32, ranks *int32, count int)
 // Requires: AVX, AVX2
 TEXT ·rankKeysAVX2(SB), NOSPLIT, $0-24

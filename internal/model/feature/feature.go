@@ -54,6 +54,8 @@ const (
 	StopWordOrder
 	// BinomialShares is ivf.ComputeShareCount for Search.returns_share, and a proxy's repeat of only the exhausted calls.
 	BinomialShares
+	// PackedProbes is the shorter encoding of Search.probes.
+	PackedProbes
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -93,6 +95,7 @@ var definitions = []struct {
 	{RetainedViews, "retained_views", 0},
 	{StopWordOrder, "stop_word_order", 0},
 	{BinomialShares, "binomial_shares", 0},
+	{PackedProbes, "packed_probes", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -12,15 +12,6 @@ import (
 // maxSkewProbability bounds the share of the requests that isSkewed repeats although their hits are spread at random.
 const maxSkewProbability = 0.002
 
-// selectShareRule requires feature.BinomialShares only if every proxy does, because it can change the hits of a page.
-func (r *read) selectShareRule() {
-	proxyFeatures := feature.Set(r.reader.router.table.Load().source.GetProxyFeatures())
-	if r.search.GetReturnsShare() && proxyFeatures.Contains(feature.BinomialShares) &&
-		r.admittedRoute.hasFeatures(feature.BinomialShares) {
-		r.requiredFeatures |= feature.BinomialShares
-	}
-}
-
 // reopenShortShards discards the answers that Search.returns_share may have cost some of the best hits, so that their
 // shards are asked for the whole limit. Every shard must have its answer.
 func (r *read) reopenShortShards() {

@@ -76,9 +76,9 @@ func TestOnlyTheExhaustedNodeIsAskedAgainOnceAllProxiesHaveBinomialShares(t *tes
 		nearCount                              int
 		expectedFirstCount, expectedOtherCount int
 	}{
-		"within the share":             {feature.BinomialShares, 3, 1, 1},
-		"beyond the share":             {feature.BinomialShares, 5, 2, 1},
-		"beside a proxy that lacks it": {0, 3, 2, 2},
+		"within the share":             {feature.GetSupported(), 3, 1, 1},
+		"beyond the share":             {feature.GetSupported(), 5, 2, 1},
+		"beside a proxy that lacks it": {feature.GetSupported() &^ feature.BinomialShares, 3, 2, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes, replicas := startNodes(t, shardCount), [][]*mockNode{}

@@ -264,7 +264,7 @@ func (s *Searcher) rerankBatch(p *plan, batch []candidate) {
 func (s *Searcher) prefetchCandidate(p *plan, entry *candidate, row *storedRow) {
 	if s.sources[entry.source].prefetchRow(row, entry.row, entry.position); row.isRefined {
 		slice := &s.slices[entry.slice]
-		if row.list, row.rank = slice.List, slice.Rank; row.rank == 0 {
+		if row.list, row.rank = slice.List, slice.Rank; !p.isMeasuredRank(row.rank) {
 			p.prefetchListDistance(row.list)
 		}
 	}

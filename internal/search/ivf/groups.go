@@ -13,9 +13,11 @@ type groupTable struct {
 	// Group g has lists [starts[g], starts[g+1]), and the rows of offsets from firstRows[g] on, which are
 	// padded to whole blocks.
 	starts, firstRows []uint32
-	centerCodes       []int8
-	centerScales      []float32
-	offsets           simd.NibbleMatrix
+	// listGroups has the group of each list.
+	listGroups   []uint16
+	centerCodes  []int8
+	centerScales []float32
+	offsets      simd.NibbleMatrix
 	// squaredErrors is the squared distance of each centroid and its two-level form.
 	squaredErrors []float32
 	// nearest scores by L2 distance.
@@ -44,6 +46,7 @@ func (c *Codebook) resetGroups() {
 	c.centroidFactors, c.groupTable = make([]centroidFactors, c.ListCount()), groupTable{
 		starts:        starts,
 		firstRows:     firstRows,
+		listGroups:    make([]uint16, c.ListCount()),
 		centerCodes:   make([]int8, groupCount*c.CodeDimension),
 		centerScales:  make([]float32, groupCount),
 		offsets:       simd.NewNibbleMatrix(rowCount, c.CodeDimension),
@@ -66,10 +69,7 @@ func (g *groupTable) getGroupRows(group int) (firstRow, rowCount int) {
 	return int(g.firstRows[group]), int(g.firstRows[group+1] - g.firstRows[group])
 }
 
-func (c *Codebook) findGroup(list uint32) int {
-	next, _ := slices.BinarySearch(c.starts, list+1)
-	return next - 1
-}
+func (c *Codebook) findGroup(list uint32) int { return int(c.listGroups[list]) }
 
 func (c *Codebook) getCenterCodes(group int) []int8 {
 	return c.centerCodes[group*c.CodeDimension:][:c.CodeDimension]
@@ -103,6 +103,7 @@ func (c *Codebook) buildGroup(group int) {
 			rounded[index] = value - center[index]
 		}
 		row := c.firstRows[group] + list - start
+		c.listGroups[list] = uint16(group)
 		c.offsets.SetRow(int(row), rounded)
 		addScaledCodes(rounded, c.centerScales[group], codes)
 		c.centroidFactors[list] = centroidFactors{c.Parameters.CentroidScales[list], simd.Dot(centroid, centroid)}

@@ -10,7 +10,7 @@ import (
 // value is ready. Concurrent calls only lose steps. See journal/search/level-prediction.md.
 type LevelFactorEstimate struct{ bits atomic.Uint32 }
 
-// minLevelFactor replaces lower factors. The groups that the ranking scores in any case cover it.
+// minLevelFactor replaces lower factors. It gets no levels.
 const minLevelFactor = 0.25
 
 // GetFactor returns RankOptions.LevelFactor, which is 0 before AddFactor.

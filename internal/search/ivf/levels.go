@@ -17,6 +17,8 @@ const (
 	scoreError = 0.004
 	// A centroid's two-level form stands in for it from this multiple of their squared distance on.
 	minRoundedDistance = 64
+	// levelsPerCount is the step of estimateListRank.
+	levelsPerCount = 8
 )
 
 // countLevels returns the number of filled lists that have at most level.
@@ -32,7 +34,10 @@ func (t *levelTable) countLevels(level int) int {
 func (p *plan) findLevel(count int) byte {
 	p.ensureLevels(count)
 	p.lastCount = count
-	p.lastLevel = byte(sort.Search(maxLevel, func(level int) bool { return p.countLevels(level) >= count }))
+	if p.cutoff < maxLevel && p.countLevels(int(p.cutoff)) < count {
+		p.restoreOmittedLevels()
+	}
+	p.lastLevel = byte(sort.Search(int(p.cutoff), func(level int) bool { return p.countLevels(level) >= count }))
 	return p.lastLevel
 }
 
@@ -43,12 +48,17 @@ func (p *plan) prepareMeasures() {
 	}
 	p.listMeasures = resize(p.listMeasures, p.codebook.ListCount())
 	p.measuredLists = resetBitmap(p.measuredLists, p.codebook.ListCount())
+	p.sortedLists = resetBitmap(p.sortedLists, p.codebook.ListCount())
 	for index, probe := range p.probes[:p.sortedCount] {
 		p.listMeasures[probe.list] = listMeasure{probe.distance, uint32(index + 1)}
-		setBit(p.measuredLists, probe.list)
+		if setBit(p.sortedLists, probe.list); index < p.measuredCount {
+			setBit(p.measuredLists, probe.list)
+		}
 	}
-	p.sortedLists = append(p.sortedLists[:0], p.measuredLists...)
 }
+
+// isMeasuredRank reports whether a rank of simd.ListTerms is that of a probe with its distance.
+func (p *plan) isMeasuredRank(rank uint32) bool { return rank-1 < uint32(p.measuredCount) }
 
 // getListDistance returns the squared distance of the query and the centroid of list.
 func (p *plan) getListDistance(list uint32) float32 {
@@ -67,7 +77,7 @@ func (p *plan) prefetchListDistance(list uint32) {
 func (p *plan) hasListDistance(list uint32) bool { return testBit(p.measuredLists, list) }
 
 func (p *plan) setListDistance(list uint32, distance float32) {
-	p.listMeasures[list] = listMeasure{distance: distance}
+	p.listMeasures[list].distance = distance
 	setBit(p.measuredLists, list)
 }
 
@@ -82,7 +92,6 @@ func (p *plan) getSortedRank(list uint32) uint32 {
 // estimateListRank returns about how many lists rank before the middle of a list that has a level. It interpolates
 // between multiples of levelsPerCount, so that the best rows share a few counts.
 func (p *plan) estimateListRank(list uint32) float32 {
-	const levelsPerCount = 8
 	level := int(p.levels[list])
 	first, lowCount := level&^(levelsPerCount-1), 0
 	if first > 0 {
@@ -95,7 +104,11 @@ func (p *plan) estimateListRank(list uint32) float32 {
 // findLastProbe returns a probed list of about the worst rank.
 func (p *plan) findLastProbe() probe {
 	if p.probedCount <= p.sortedCount {
-		return p.probes[p.probedCount-1]
+		last := p.probes[p.probedCount-1]
+		if p.probedCount > p.measuredCount {
+			last.distance = p.computeListDistance(last.list)
+		}
+		return last
 	}
 	lists := [1]uint32{uint32(max(bytes.IndexByte(p.levels[:p.codebook.ListCount()], p.lastLevel), 0))}
 	var distances [1]float32

@@ -43,6 +43,11 @@ type levelTable struct {
 	filledGroupCount, filledListCount int
 	// encodedLevels is the end of Query.Probes. receivedGroups and receivedLevels are its valid parts.
 	encodedLevels, receivedGroups, receivedLevels []byte
+	hasPackedLevels                               bool
+	// The lists of a received group whose levels exceed cutoff have maxLevel, until restoreOmittedLevels.
+	cutoff byte
+	// levelRevision counts the changes of levels.
+	levelRevision int
 	// receivedOffsets has, once hasOwnOrder is set, 1 + the offset of each group in receivedLevels, or 0.
 	receivedOffsets []uint32
 	// The filled groups have the first orderedCount of receivedLevels, and otherLevels.
@@ -102,24 +107,35 @@ func (r *ranker) countNeededGroups(minCount, count int) int {
 }
 
 // appendLevels follows rankLists, and appends the levels that the count best lists need.
-func (r *ranker) appendLevels(encoded []byte, count int, isOrdered bool) []byte {
+func (r *ranker) appendLevels(encoded []byte, count int, options RankOptions) []byte {
 	c := r.codebook
 	r.fitLevels()
-	r.orderGroups()
-	maxGroupCount := maxEncodedLevels * c.getGroupCount() / c.ListCount()
-	groups := r.groupOrder[:min(r.countNeededGroups(c.getScoredGroupCount(count), count), maxGroupCount)]
-	if !isOrdered {
+	var groups []int
+	// Most searches with the lowest factor read no level. The others need only the base and the scale for equal hits.
+	if options.LevelFactor != minLevelFactor {
+		r.orderGroups()
+		maxGroupCount := maxEncodedLevels * c.getGroupCount() / c.ListCount()
+		groups = r.groupOrder[:min(r.countNeededGroups(c.getScoredGroupCount(count), count), maxGroupCount)]
+	}
+	if !options.OrdersLevels {
 		slices.Sort(groups)
 	}
 	encoded = slices.Grow(encoded, levelsHeaderSize+len(groups)*(2+2*c.ListCount()/c.getGroupCount()))
 	for _, word := range []uint32{math.Float32bits(r.base), math.Float32bits(r.scale), uint32(len(groups))} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, word)
 	}
+	r.rescoreGroups(groups)
+	levels := r.quantizeScores()
+	if options.PacksProbes {
+		// The margin is one more round of the least growth. defaultLevelFactor has one already.
+		if options.LevelFactor != 0 {
+			count = int(minGrowth * float32(count))
+		}
+		return r.appendPackedLevels(encoded, groups, count)
+	}
 	for _, group := range groups {
 		encoded = binary.LittleEndian.AppendUint16(encoded, uint16(group))
 	}
-	r.rescoreGroups(groups)
-	levels := r.quantizeScores()
 	for _, group := range groups {
 		_, rowCount := c.getGroupRows(group)
 		encoded, levels = append(encoded, levels[:c.Parameters.GroupSizes[group]]...), levels[rowCount:]
@@ -141,6 +157,9 @@ func (r *ranker) decodeLevels(isOrdered bool) bool {
 		return false
 	}
 	groupsSize, body := 2*int(binary.LittleEndian.Uint32(r.encodedLevels[8:])), r.encodedLevels[levelsHeaderSize:]
+	if r.hasPackedLevels {
+		body = r.unpackLevels(body, groupsSize/2)
+	}
 	if groupsSize > len(body) {
 		return false
 	}
@@ -196,7 +215,7 @@ func (p *plan) ensureLevels(count int) {
 	if groupCount == p.filledGroupCount {
 		return
 	}
-	clear(p.levelCounts[:])
+	p.startRevision()
 	if groups := p.groupOrder[p.filledGroupCount:groupCount]; p.hasOwnOrder {
 		p.fillOtherGroups(groups, isFitted)
 	} else {
@@ -205,6 +224,25 @@ func (p *plan) ensureLevels(count int) {
 			p.orderedCount += len(p.fillGroup(group, p.receivedLevels[p.orderedCount:]))
 		}
 	}
+}
+
+// startRevision precedes each change of levels.
+func (t *levelTable) startRevision() {
+	t.levelRevision++
+	clear(t.levelCounts[:])
+}
+
+// restoreOmittedLevels discards the received levels, and scores the filled groups.
+func (p *plan) restoreOmittedLevels() {
+	if !p.hasOwnOrder {
+		p.orderGroups()
+	}
+	p.cutoff, p.receivedGroups = maxLevel, nil
+	p.locateReceivedGroups()
+	p.startRevision()
+	groups := p.groupOrder[:p.filledGroupCount]
+	p.filledGroupCount, p.filledListCount, p.orderedCount, p.otherLevels = 0, 0, 0, p.otherLevels[:0]
+	p.fillOtherGroups(groups, true)
 }
 
 // fillOtherGroups fills groups in any order, and scores those that were not received.
@@ -236,11 +274,19 @@ func (r *ranker) fillGroup(group int, levels []byte) []byte {
 
 var maxLevels = bytes.Repeat([]byte{maxLevel}, 2048)
 
-// clearLevels restores levelBuffer, and drops the references to the request.
-func (r *ranker) clearLevels() {
-	for levels := r.levels; len(levels) > 0; {
+func fillMaxLevel(levels []byte) {
+	for len(levels) > 0 {
 		levels = levels[copy(levels, maxLevels):]
 	}
+}
+
+// clearLevels restores levelBuffer, and drops the references to the request.
+func (r *ranker) clearLevels() {
+	for _, group := range r.groupOrder[:r.filledGroupCount] {
+		start, end := r.codebook.getGroupLists(group)
+		fillMaxLevel(r.levels[start:end])
+	}
+	r.cutoff, r.levelRevision = maxLevel, 0
 	r.levels, r.encodedLevels, r.receivedGroups, r.receivedLevels = nil, nil, nil, nil
 	r.groupOrder, r.otherLevels, r.hasOwnOrder = r.groupOrder[:0], r.otherLevels[:0], false
 	r.filledGroupCount, r.filledListCount, r.orderedCount, r.lastCount = 0, 0, 0, 0

@@ -16,9 +16,9 @@ type listing struct {
 	listedRows, listedLists []uint32
 	// scannedMasks has a bit for each candidate that needs no more scanning.
 	scannedMasks []uint64
-	// listedLevels has the level of each of listedLists at a time when the plan had filledGroupCount groups.
-	listedLevels     []byte
-	filledGroupCount int
+	// listedLevels has the level of each of listedLists as of levelRevision.
+	listedLevels  []byte
+	levelRevision int
 }
 
 // listedScratch is the scratch memory of scanListed.
@@ -136,9 +136,9 @@ func (s *Searcher) isSmallTenant(p *plan) bool {
 
 // selectCandidates sets selectedIndexes to the candidates that are not scanned, and whose lists have at most level.
 func (s *Searcher) selectCandidates(p *plan, probed *probedSource, level byte) {
-	if level < maxLevel && probed.filledGroupCount < p.filledGroupCount {
+	if level < maxLevel && probed.levelRevision < p.levelRevision {
 		gatherLevels(probed.listedLevels, p.levels, probed.listedLists)
-		probed.filledGroupCount = p.filledGroupCount
+		probed.levelRevision = p.levelRevision
 		s.query.Checkpoint.ShouldStop(time.Duration(len(probed.listedLists)))
 	}
 	p.masks = resize(p.masks, len(probed.scannedMasks))

@@ -154,6 +154,7 @@ func (s *Searcher) collectSlices(p *plan, first, end int) {
 	for index := range p.sources {
 		p.sources[index].prefetchLookups(s.lists[:end-first])
 	}
+	p.measureProbes(min(end, p.sortedCount))
 	for index, probe := range p.probes[first:end] {
 		rank := first + index + 1
 		if rank > p.sortedCount {

@@ -167,7 +167,7 @@ func (s *Searcher) readVector(hit Hit) []byte {
 func (p *plan) estimateRefinedDistance(row *storedRow) (distance, maxError float32) {
 	term, deviation := rabitq.RefinedRow(row.data).EstimateDistance(p.query)
 	var listDistance float32
-	if row.rank > 0 {
+	if p.isMeasuredRank(row.rank) {
 		listDistance = p.probes[row.rank-1].distance
 	} else {
 		listDistance = p.getListDistance(row.list)

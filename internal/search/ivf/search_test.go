@@ -510,6 +510,7 @@ func FuzzProbes(f *testing.F) {
 	probes := codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10})
 	f.Add(probes)
 	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true}))
+	f.Add(codebook.Rank(nil, rows[:8], ivf.RankOptions{K: 10, Filtered: true, LevelFactor: 1, PacksProbes: true}))
 	f.Add(slices.Concat(probes[:8], []byte{40, 0, 0, 0}, slices.Repeat(probes[12:20], 40)))
 	f.Fuzz(func(t *testing.T, probes []byte) {
 		fuzztest.LimitAllocation(t, len(probes))
