@@ -31,3 +31,15 @@
 One CI run ended with SIGSEGV in `__tsan::SlotLock`, in the tests of `role/query`. It was the defect that [`wal` had met](../log/log-takeover.md): the timers of a synctest bubble share one detector context.
 Only two of the 23 packages that use bubbles avoided it. Eight goroutines that receive from `time.After(0)` crash in 4 of 4 runs, and in none of 3 with one processor.
 `bubble.RunTest` now limits the processors while a bubble runs, so the other tests keep their threads, and the linter forbids `synctest.Test`.
+
+## The wait for search iterators
+
+Since 0.7.0, a drain waits a minute for an iterator that was abandoned. Two tests shortened that wait, so no upgrade under clients ran at the default. These are single runs on a busy machine:
+
+| Test | Shortened | Default | Decision |
+| --- | --- | --- | --- |
+| `test_client_works_through_upgrade_rollback_and_conversion` | 32 s | 516 s, passed | CI runs both. The default has its own stage, beside longer ones. The short wait stays, since it makes iterators cross restarts that do not wait for them. |
+| `verify`, seed 11 | 97 s | 100 s, passed | |
+| `verify`, seeds 12 to 14 | Not run | 221, 142 and 170 s, passed | It keeps 1 s. An upgrade of seed 12 waited for iterators that faults had ended, and took over 2 of the 3 minutes that a stage may take. Random seeds would fail CI now and then, unless that limit were raised. |
+
+`SEGUE_ITERATOR_PAUSE` does not change what `verify` accepts as a correct iteration.
