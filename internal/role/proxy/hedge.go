@@ -47,6 +47,16 @@ func (c *call) isStalled(now, hedgeDelay time.Duration) bool {
 	return c.node.getSilence(now) > max(minSilence, 2*hedgeDelay, (now-c.startTime)/2)
 }
 
+// estimateHedgeDuration returns the expected delay of a hedge of c on target. Its recent latency shows whether the whole
+// cluster is slow. If the node of c is silent, it may only be that of a stall that has ended, and must not prevent the hedge
+// (journal/search/stalling-replicas.md).
+func (c *call) estimateHedgeDuration(target *queryNode, now time.Duration) time.Duration {
+	if c.isStalled(now, 0) {
+		return target.getSilence(now)
+	}
+	return target.estimateDelay(now)
+}
+
 // isExpensive reports whether the node of c is working on a read that any replica would need long for.
 func (c *call) isExpensive(now time.Duration) bool {
 	return time.Duration(c.node.keepaliveTime.Load()) > max(c.startTime, now-minSilence)
