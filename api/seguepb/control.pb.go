@@ -1031,6 +1031,8 @@ type CallTotals struct {
 	// The calls for which it was to replace a shifted node, and those of them that went to that node, because it was late.
 	ShiftedCount  uint64 `protobuf:"varint,4,opt,name=shifted_count,json=shiftedCount,proto3" json:"shifted_count,omitempty"`
 	ReturnedCount uint64 `protobuf:"varint,5,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
+	// The sum of the answered calls' waits in a queue or a stall. Each is bounded, so that one stall weighs little.
+	WaitUs        uint64 `protobuf:"varint,6,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1098,13 @@ func (x *CallTotals) GetShiftedCount() uint64 {
 func (x *CallTotals) GetReturnedCount() uint64 {
 	if x != nil {
 		return x.ReturnedCount
+	}
+	return 0
+}
+
+func (x *CallTotals) GetWaitUs() uint64 {
+	if x != nil {
+		return x.WaitUs
 	}
 	return 0
 }
@@ -3456,14 +3465,15 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"callTotals\x1aP\n" +
 	"\x0fCallTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.segue.CallTotalsR\x05value:\x028\x01\"\xc5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.segue.CallTotalsR\x05value:\x028\x01\"\xde\x01\n" +
 	"\n" +
 	"CallTotals\x12%\n" +
 	"\x0eanswered_count\x18\x01 \x01(\x04R\ransweredCount\x12!\n" +
 	"\fexecution_us\x18\x02 \x01(\x04R\vexecutionUs\x12!\n" +
 	"\ffailed_count\x18\x03 \x01(\x04R\vfailedCount\x12#\n" +
 	"\rshifted_count\x18\x04 \x01(\x04R\fshiftedCount\x12%\n" +
-	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\"\xf1\x01\n" +
+	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\x12\x17\n" +
+	"\await_us\x18\x06 \x01(\x04R\x06waitUs\"\xf1\x01\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +

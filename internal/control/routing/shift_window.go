@@ -10,8 +10,11 @@ const (
 	// maxMissedShare bounds the calls that the remaining replicas do not take in time. The stalls of a shared machine
 	// cause a few percent.
 	maxMissedShare = 0.1
-	// missedCountSlack keeps one stall from deciding a window with few calls.
-	missedCountSlack = 2
+	// slackCallCount keeps one stall from deciding a window with few calls.
+	slackCallCount = 2
+	// maxMeanWait is half of the wait at which a proxy returns calls. A slight overload keeps the queue near that, and
+	// returns few.
+	maxMeanWait = 10 * time.Millisecond
 	// maxExecutionShare bounds the share of their cores that they spend in reads, by the wall clock. The rest is for
 	// their sockets and the log.
 	maxExecutionShare = 0.9
@@ -26,7 +29,7 @@ const (
 // ReplicaLoad sums what proxies have measured of the remaining replicas of a shard, while they shifted reads to them.
 type ReplicaLoad struct {
 	// These are increases of the fields of seguepb.CallTotals.
-	AnsweredCount, FailedCount, ShiftedCount, ReturnedCount float64
+	AnsweredCount, FailedCount, ShiftedCount, ReturnedCount, WaitMicroseconds float64
 	// ExecutionCores is the execution time per second, and CoreCount the cores of the replicas' nodes.
 	ExecutionCores, CoreCount float64
 	// ToleratesStalls accepts missed calls if the time that the replicas have lost leaves enough for all calls. Such
@@ -52,13 +55,19 @@ func (l *ReplicaLoad) AddCalls(address string, first, last *seguepb.ReadShiftRep
 	l.FailedCount += subtract(after.GetFailedCount(), before.GetFailedCount())
 	l.ShiftedCount += subtract(after.GetShiftedCount(), before.GetShiftedCount())
 	l.ReturnedCount += subtract(after.GetReturnedCount(), before.GetReturnedCount())
+	l.WaitMicroseconds += subtract(after.GetWaitUs(), before.GetWaitUs())
 	l.ExecutionCores += subtract(after.GetExecutionUs(), before.GetExecutionUs()) / float64(duration.Microseconds())
 }
 
 // GetMissedShare returns the share of the calls that the replicas have failed, or that the proxies have returned.
 func (l *ReplicaLoad) GetMissedShare() float64 {
-	return max(l.FailedCount-missedCountSlack, 0)/max(l.AnsweredCount+l.FailedCount, 1) +
-		max(l.ReturnedCount-missedCountSlack, 0)/max(l.ShiftedCount, 1)
+	return max(l.FailedCount-slackCallCount, 0)/max(l.AnsweredCount+l.FailedCount, 1) +
+		max(l.ReturnedCount-slackCallCount, 0)/max(l.ShiftedCount, 1)
+}
+
+// GetMeanWait returns that of the answered calls.
+func (l *ReplicaLoad) GetMeanWait() time.Duration {
+	return time.Duration(l.WaitMicroseconds/(l.AnsweredCount+slackCallCount)) * time.Microsecond
 }
 
 // GetExecutionShare returns the share of their cores that the replicas would have spent in reads, had they missed none.
@@ -78,14 +87,14 @@ func (l *ReplicaLoad) IsOverloaded() bool {
 	if l.ToleratesStalls && missedShare <= severeMissedShare && missedShare+executionShare <= maxExecutionShare {
 		return false
 	}
-	return missedShare > maxMissedShare || executionShare > maxExecutionShare
+	return missedShare > maxMissedShare || l.GetMeanWait() > maxMeanWait || executionShare > maxExecutionShare
 }
 
-// HasWideMargin reports whether the replicas have missed no call, and could have executed twice as many. A load without
-// shifted calls has shown nothing.
+// HasWideMargin reports whether the replicas have missed no call, had almost no queue, and could have executed twice
+// as many calls.
 func (l *ReplicaLoad) HasWideMargin() bool {
 	return l.ShiftedCount >= minConclusiveCallCount && l.GetMissedShare() == 0 &&
-		l.GetExecutionShare() < maxExecutionShare/2
+		l.GetMeanWait() < maxMeanWait/4 && l.GetExecutionShare() < maxExecutionShare/2
 }
 
 // IsSeverelyOverloaded reports whether the overload is beyond what noise, or a cold replica, explains.

@@ -179,7 +179,7 @@ func (s *scheduler) evaluateTrialLocked(node *nodeState, now time.Time) (hasPass
 	}
 	logger := s.logger.With("node_id", node.registration.GetId(), "duration", now.Sub(trial.startTime).String(),
 		"shifted_count", worst.ShiftedCount, "missed_share", fmt.Sprintf("%.3f", worst.GetMissedShare()),
-		"execution_share", fmt.Sprintf("%.3f", worst.GetExecutionShare()))
+		"mean_wait", worst.GetMeanWait().String(), "execution_share", fmt.Sprintf("%.3f", worst.GetExecutionShare()))
 	if len(overloadedShards) == 0 {
 		logger.Info("the other replicas have kept up with the node's searches")
 		return true

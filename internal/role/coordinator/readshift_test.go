@@ -17,9 +17,9 @@ import (
 type shiftingProxy struct {
 	// capacities has, by node ID, the calls per second that a node answers. Its default is 1,000.
 	capacities map[string]float64
-	// executionUs is the execution time of each call.
-	executionUs uint64
-	isIdle      bool
+	// These are the times of each call. A call waits only while the shard has no temporary replica.
+	executionUs, waitUs uint64
+	isIdle              bool
 	// trialTimes has the start of each shift.
 	trialTimes []time.Time
 
@@ -59,6 +59,9 @@ func (p *shiftingProxy) fillReport(directive *seguepb.NodeDirective, report *seg
 		callCount := uint64(rate * elapsedSeconds)
 		last.AnsweredCount += callCount
 		last.ShiftedCount += callCount
+		if len(directive.GetRouting().GetCollections()[0].GetShards()[0].GetAddresses()) == 2 {
+			last.WaitUs += callCount * p.waitUs
+		}
 		last.ExecutionUs += callCount * p.executionUs
 	}
 	last.ShiftedCount += uint64(remainingRate * elapsedSeconds)
@@ -120,6 +123,7 @@ func TestFailedTrialOrdersATemporaryReplica(t *testing.T) {
 	for name, injectOverload := range map[string]func(proxy *shiftingProxy, peerID string){
 		"most calls return":      func(proxy *shiftingProxy, peerID string) { proxy.capacities[peerID] = 200 },
 		"a fifth of them return": func(proxy *shiftingProxy, peerID string) { proxy.capacities[peerID] = 800 },
+		"a queue stands":         func(proxy *shiftingProxy, _ string) { proxy.waitUs = 15_000 },
 		"no core is left":        func(proxy *shiftingProxy, _ string) { proxy.executionUs = 9500 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -38,7 +38,8 @@ type shiftState struct {
 	// only runs a scan.
 	awaitTime atomic.Int64
 	// These are the fields of seguepb.CallTotals.
-	answeredCount, executionMicroseconds, failedCount, shiftedCount, returnedCount atomic.Uint64
+	answeredCount, failedCount, shiftedCount, returnedCount atomic.Uint64
+	executionMicroseconds, waitMicroseconds                 atomic.Uint64
 }
 
 // recordResponse takes the response of a call that has lasted for duration.
@@ -58,7 +59,9 @@ func (s *shiftState) recordResponse(response *seguepb.ReadResponse, class readCl
 		}
 		// The node's own figure omits the time in its socket, and roundTripTime includes a queue that was never empty.
 		waitTime = max(waitTime-roundTripTime, time.Duration(response.GetQueueWaitMs())*time.Millisecond)
-		isLate = waitTime > maxShiftWait+lateExecutionFactor*executionTime
+		waitTime = max(waitTime-lateExecutionFactor*executionTime, 0)
+		s.waitMicroseconds.Add(uint64(min(waitTime, 2*maxShiftWait).Microseconds()))
+		isLate = waitTime > maxShiftWait
 	default:
 		s.failedCount.Add(1)
 	}
@@ -165,7 +168,7 @@ func (p *nodePool) buildShiftReport(now time.Duration) *seguepb.ReadShiftReport 
 		state := &entry.node.shift
 		report.CallTotals[address] = &seguepb.CallTotals{
 			AnsweredCount: state.answeredCount.Load(), ExecutionUs: state.executionMicroseconds.Load(),
-			FailedCount:  state.failedCount.Load(),
+			FailedCount: state.failedCount.Load(), WaitUs: state.waitMicroseconds.Load(),
 			ShiftedCount: state.shiftedCount.Load(), ReturnedCount: state.returnedCount.Load(),
 		}
 	}

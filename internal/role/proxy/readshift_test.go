@@ -79,6 +79,7 @@ func TestLateSurvivorReturnsTheReadsOfOneClassUntilItHasAnswered(t *testing.T) {
 			assert.Equal(t, 1000-expectedReturnedCount, f.countSurvivorCalls(lightRead, shiftRampDuration))
 			totals := f.pool.buildShiftReport(f.startTime).GetCallTotals()[f.survivor.address]
 			assert.EqualValues(t, 1000, totals.GetShiftedCount())
+			assert.Equal(t, test.isLate, totals.GetWaitUs() == 30_000 || totals.GetFailedCount() == 1)
 			assert.EqualValues(t, expectedReturnedCount, totals.GetReturnedCount())
 			assert.Equal(t, 1000, f.countSurvivorCalls(heavyRead, shiftRampDuration))
 			f.survivor.callCount.Store(0)
