@@ -6,6 +6,13 @@
 
 **Cause.** By reading, the leader is its only source of routes, and `isIsolated` asks only whether it reaches a log owner or etcd.
 
-**State.** Open; no fix was tried. It must not make every proxy unready in an outage of the coordinators.
+**Fix.** The leader remembers the routing that each proxy has applied. If a registered proxy has no stream, and that routing has no current replica of some shard, the leader lists it in etcd, unless fewer other proxies are ready.
+A proxy without a stream reads that list, fails `/readyz` while it is listed, and closes its gRPC connections. The next leader inherits the list. In an outage of the coordinators nobody adds to it.
 
-**Test.** `proxy_without_leader_fails_reads_after_split.py`, an expected failure.
+Failing every proxy without a stream while etcd has a leader was rejected: it also fails all of them if none reaches that leader, and fails one whose routes still work.
+
+**Tests.** `TestLeaderListsADisconnectedProxyOnceItKnowsNoReplicaOfAShard`, `TestProxyWithoutALeaderIsOutdatedOnlyWhileEtcdListsIt`, and the finder's `proxy_without_leader_fails_reads_after_split.py`.
+
+**Cost.** One etcd read per second by each proxy without a stream. A listed proxy also takes no calls for the shards that it could still read.
+
+**What remains.** A proxy that reaches neither the leader nor etcd, but a log owner, stays ready. So does one whose last needed move happened just before a change of the leader.

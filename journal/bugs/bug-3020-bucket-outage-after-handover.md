@@ -8,4 +8,7 @@
 
 **State.** Open; no fix was tried. Writing the key earlier also ends the predecessor's renewals, so the successor needs a confirmation without a later probe, such as a compare-and-swap from the predecessor's confirmed value.
 
+A later reading found that this is not enough. The successor may renew through etcd only once `~log-owners` lists it, and that record has one process per log. Replacing the predecessor early would let a new etcd take over while the predecessor still renews.
+A fix therefore needs both a second entry, which the claimants of earlier releases would not wait for, and that compare-and-swap, before `FinishHandover`. It would also add about three round trips to the write stall of every handover. It was not built.
+
 **Test.** `bucket_outage_after_log_handover_stops_reads.py`, an expected failure.

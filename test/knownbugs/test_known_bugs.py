@@ -43,7 +43,6 @@ CASES = [
     ("BUG-2832", "grant_passes_to_later_collection"),
     ("BUG-2501", "go_write_fails_after_balancer_refusal"),
     ("BUG-1140", "node_iterator_ends_after_rollback"),
-    ("BUG-3012", "proxy_without_leader_fails_reads_after_split"),
     ("BUG-2319", "string_fields_exhaust_open_files"),
     ("BUG-2327", "stalled_log_reader_hangs_leader"),
     ("BUG-2329", "rejected_chunk_stalls_other_writes"),
@@ -67,6 +66,7 @@ INTERMITTENT_CASES = [
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
 ]
 FIXED_CASES = [
+    "proxy_without_leader_fails_reads_after_split",
     "repaired_record_reuses_field_and_partition_ids",
     "standby_with_expired_certificate_takes_over",
     "proxy_with_expired_certificate_stays_ready",

@@ -135,6 +135,7 @@ func (c *coordinator) startTerm(ctx context.Context) (*term, error) {
 	t.running.Go(t.storeAssignments)
 	t.running.Go(t.storeSearchHints)
 	t.running.Go(t.recordBucketProgress)
+	t.running.Go(t.publishOutdatedProxies)
 	return t, nil
 }
 

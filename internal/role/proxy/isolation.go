@@ -2,20 +2,46 @@ package proxy
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
 )
 
 const (
 	isolationCheckInterval = 250 * time.Millisecond
 	// minIsolationCheckCount consecutive checks let a process that was paused reach its servers again.
 	minIsolationCheckCount = 4
+	listingPollInterval    = time.Second
 )
 
-// isIsolated reports whether the proxy reaches neither a log owner nor etcd.
+// isIsolated reports whether the proxy reaches neither a log owner nor etcd, or has routes that the leader has
+// found outdated.
 func (c *component) isIsolated() bool {
-	return !c.env.Log.AreNamesFresh() && !c.env.Membership.IsReachable()
+	return !c.env.Log.AreNamesFresh() && !c.env.Membership.IsReachable() || c.routeValidity.isOutdated()
+}
+
+// routeValidity follows node.OutdatedProxiesValue while the proxy has no stream to the leader.
+type routeValidity struct {
+	node.Freshness
+	isListed atomic.Bool
+}
+
+func (v *routeValidity) isOutdated() bool { return v.isListed.Load() && !v.IsFresh() }
+
+// pollListing returns when ctx ends. A failed read changes nothing.
+func (v *routeValidity) pollListing(
+	ctx context.Context, incarnation uint64, getValue func(ctx context.Context, name string) ([]byte, error),
+) {
+	for syncutil.Sleep(ctx, listingPollInterval) {
+		if v.IsFresh() {
+			v.isListed.Store(false)
+		} else if data, err := getValue(ctx, node.OutdatedProxiesValue); err == nil {
+			v.isListed.Store(slices.Contains(node.DecodeIncarnations(data), incarnation))
+		}
+	}
 }
 
 // watchIsolation calls closeConnections once in each isolation, at least drainDelay after /readyz has begun to fail.

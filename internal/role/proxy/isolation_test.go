@@ -1,12 +1,15 @@
 package proxy
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/dev/bubble"
 )
 
@@ -26,5 +29,22 @@ func TestConnectionsAreClosedOnceInEachLastingIsolation(t *testing.T) {
 			time.Sleep(time.Second)
 			require.Equal(t, step.expectedCount, closeCount.Load())
 		}
+	})
+}
+
+func TestProxyWithoutALeaderIsOutdatedOnlyWhileEtcdListsIt(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		var validity routeValidity
+		var listedIncarnation atomic.Uint64
+		go validity.pollListing(t.Context(), 7, func(context.Context, string) ([]byte, error) {
+			return node.EncodeIncarnations([]uint64{1, listedIncarnation.Load()}), nil
+		})
+		for _, incarnation := range []uint64{8, 7, 8, 7} {
+			listedIncarnation.Store(incarnation)
+			time.Sleep(2 * listingPollInterval)
+			require.Equal(t, incarnation == 7, validity.isOutdated())
+		}
+		validity.ObserveDirective(&seguepb.NodeDirective{})
+		require.False(t, validity.isOutdated())
 	})
 }
