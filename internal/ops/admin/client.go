@@ -214,7 +214,12 @@ func (c *Client) RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.C
 // A new leader knows only the request, so the caller repeats it while the node waits.
 func (c *Client) RequestRollbackDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
 	request := &seguepb.DrainNodesRequest{NodeIds: nodeIDs, IsRollback: true}
-	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), request)
+	current, err := callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), request)
+	if errors.Is(err, ErrRefused) {
+		// A rollback can lead to a release up to 0.7.0, which refuses is_rollback.
+		return c.RequestDrain(ctx, nodeIDs)
+	}
+	return current, err
 }
 
 // CancelDrain withdraws the nodes' drain requests and their permits.
