@@ -20,5 +20,5 @@ Lowering the flush sequence instead would store each surviving row twice, since 
 **Cost.** The repair reads the keys of the shard's recent segments once per 256 chunks. It fails, and keeps the segment, if the replay fails otherwise.
 
 **Regression.** An independent tester (a model) of the fixes showed that the replay failed beside stream nodes of 0.6.0, which refuse `omits_stored_rows`. Since 0.8.0 the task has that field only if a remaining segment can have a replayed row,
-and then goes to a node that knows it (`TestReplayThatOmitsRowsRunsOnAWorkerThatKnowsTheField`). If there is none, the repair keeps the segment, and says to restart one.
+and then goes to a node that knows it (`TestReplayThatOmitsRowsRunsOnAWorkerThatKnowsTheField`). If there is none, the repair keeps the segment, and says to restart one (`TestKnownBugReplayBesideStoredRowsNeedsACurrentWorker`).
 No task of 0.6.0 can do that work: a tombstone covers no row of its own position, so the rows would be stored twice. Removing the segment without a replay, as 0.6.0 does, would lose rows that one restart saves.

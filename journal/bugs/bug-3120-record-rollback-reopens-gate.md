@@ -21,4 +21,4 @@ The node then stores the commit again, and the old binary exits at its next read
 
 **Tests.** `TestCommitIsRestoredAfterAnEarlierReleaseHasReopenedTheGate`, `TestEndOfADowngradeIsNoLostCommit`. **Cost.** One GET at each start.
 
-**What remains.** The released binary still starts if it reads the record before a current node does, and runs until its next read. If no current node runs, and an old coordinator replaces the shadow, no evidence of the commit is left.
+**What remains.** The released binary still starts if it reads the record before a current node does, and runs until its next read. If no current node runs, and an old coordinator replaces the shadow, no evidence of the commit is left (`TestKnownBugEarlierReleaseErasesALostCommitWhileNoCurrentNodeRuns`).

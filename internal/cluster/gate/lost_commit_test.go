@@ -1,11 +1,13 @@
 package gate
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
@@ -76,4 +78,30 @@ func TestRolledBackRecordRepeatsNoProposalNumber(t *testing.T) {
 	lostNumber := applyTransition(t, keeper, propose).GetProposalNumber()
 	rollBack()
 	require.Greater(t, applyTransition(t, keeper, propose).GetProposalNumber(), lostNumber)
+}
+
+func TestKnownBugEarlierReleaseErasesALostCommitWhileNoCurrentNodeRuns(t *testing.T) {
+	store, _, keeper := newKeepers(t)
+	applyTransition(t, keeper, armSecond)
+	rollBack := saveClusterRecord(t, store)
+	requireWriteGeneration(t, keeper, 2)
+	rollBack()
+	// These are the steps of a coordinator up to 0.6.0, from its start to its first audit.
+	records := catalog.New(store)
+	_, err := records.UpdateCluster(t.Context(), func(cluster *seguepb.ClusterRecord) error {
+		_, err := Admit(cluster.GetGate(), 1)
+		return err
+	})
+	require.NoError(t, err)
+	cluster, err := records.AcquireEpoch(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, records.StoreClusterShadow(t.Context(), cluster))
+
+	restarted := NewKeeper(records, 2)
+	require.NoError(t, restarted.Check(t.Context()))
+	var violation error
+	if restarted.GetWriteGeneration() != 2 {
+		violation = errors.New("the gate is open, although generation 2 was committed")
+	}
+	knownbug.ExpectFailure(t, "BUG-3120", violation)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/state"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/feature"
 )
 
@@ -32,4 +33,12 @@ func TestReplayThatOmitsRowsRunsOnAWorkerThatKnowsTheField(t *testing.T) {
 	}
 	_, err := selectWorker(true, earlier)
 	require.ErrorIs(t, err, errNoReplayWorker)
+}
+
+func TestKnownBugReplayBesideStoredRowsNeedsACurrentWorker(t *testing.T) {
+	earlier, pool := newFlushWorker("stream-1"), newPool()
+	pool.refresh([]state.Node{earlier}, gate.New(1), earlier.ReportTime)
+	flush := &seguepb.FlushTask{OmitsStoredRows: true}
+	_, violation := pool.buildRequest(node.CapabilityFlush, &seguepb.Task{Operation: &seguepb.Task_Flush{Flush: flush}})
+	knownbug.ExpectFailure(t, "BUG-3016", violation)
 }
