@@ -31,7 +31,7 @@ func sortIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []ui
 	}
 	// Partition 0 has the nulls.
 	idleSorters := make(chan *partitionSorter, len(starts))
-	checkpoint.RunRanges(len(starts)-2, func(first, end int, checkpoint *preempt.Checkpoint) {
+	sortPartitions := func(first, end int, checkpoint *preempt.Checkpoint) {
 		var sorter *partitionSorter
 		select {
 		case sorter = <-idleSorters:
@@ -42,7 +42,13 @@ func sortIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []ui
 		for partition := first + 1; partition <= end && checkpoint.Err() == nil; partition++ {
 			sorter.sortRows(s.rows[starts[partition]:starts[partition+1]], s.integers, checkpoint)
 		}
-	})
+	}
+	if s.countBlocks() == 1 {
+		// The scratch memory of more goroutines would cost more than they save.
+		sortPartitions(0, len(starts)-2, checkpoint)
+	} else {
+		checkpoint.RunRanges(len(starts)-2, sortPartitions)
+	}
 	return s.rows
 }
 
