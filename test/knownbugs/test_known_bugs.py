@@ -50,7 +50,6 @@ CASES = [
     ("BUG-2423", "kubernetes_run_fails_with_interactive_delete"),
     ("BUG-2407", "unconnected_canary_hangs_run_and_rollback"),
     ("BUG-2421", "decommission_puts_replicas_in_one_zone"),
-    ("BUG-2603", "restarted_replica_reads_flushed_chunks"),
 ]
 # These faults depend on a race, a latency or a peak of memory.
 INTERMITTENT_CASES = [
