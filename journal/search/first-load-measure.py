@@ -2,9 +2,11 @@
 
 The cluster has one shard with two replicas, under the searches and writes of `segue-dev bench`.
 Each case is MODE:BINARY. The modes are restart (the peer serves), crash (no replica serves) and download (an empty cache).
+In beside and download-beside, the node also serves a small collection, whose p99 in ms is printed for each 2 s.
 """
 
 import argparse
+import itertools
 import json
 import os
 import shutil
@@ -93,10 +95,9 @@ def wait_until_serving(node_id: str) -> None:
             lines = send_request(get_node_address(node_id, 1), "/metrics").splitlines()
         except OSError:
             continue
-        if any(
-            line.startswith("segue_query_replica_serving") and line.endswith(" 1")
-            for line in lines
-        ):
+        if {
+            line[-1] for line in lines if line.startswith("segue_query_replica_serving")
+        } == {"1"}:
             return
     raise TimeoutError(f"{node_id} does not serve after 200 s")
 
@@ -175,11 +176,26 @@ def measure_read_microseconds(seconds: float) -> int:
     )
 
 
+def list_small_p99s() -> list[str]:
+    """Returns the p99 of each 2 s of the searches of a second, small collection, which the first call starts."""
+    if "small" not in processes:
+        tool = options.bin_directory / "segue-dev"
+        flags = f"--seed 8 --rows 200000 --shards 1 --warmup 1s --baseline 2h --search-rate {options.search_rate}"
+        start_process(
+            "small",
+            f"{tool} bench --endpoint {get_address(0)} {flags} --write-rate 100",
+        )
+        time.sleep(20)
+    lines = (state / "small.log").read_text().splitlines()
+    return [line.split("p99")[1].split()[0] for line in lines if " baseline " in line]
+
+
 def measure_load(mode: str, binary: Path) -> str:
-    stop_process("query-1", signal.SIGTERM if mode == "restart" else signal.SIGKILL)
+    window_count = len(list_small_p99s()) if mode.endswith("beside") else 0
+    stop_process("query-1", signal.SIGKILL if mode == "crash" else signal.SIGTERM)
     if mode == "crash":
         stop_process("query-2")
-    if mode == "download":
+    if mode.startswith("download"):
         shutil.rmtree(options.cache_directory)
     start_time = time.time()
     start_node("query-1", binary)
@@ -206,6 +222,8 @@ def measure_load(mode: str, binary: Path) -> str:
         start_node("query-2", binary)
         wait_until_serving("query-2")
     time.sleep(1)
+    if mode.endswith("beside"):
+        read_times = "/" + ",".join(list_small_p99s()[window_count - 1 :])
     return f"{seconds:.2f}/{sum(map(int, ticks)) / 100:.1f}/{int(peak_kib) / 2**20:.1f}{read_times}"
 
 
@@ -213,10 +231,12 @@ state.mkdir(parents=True)
 try:
     start_cluster()
     results: dict[str, list[str]] = {case: [] for case in options.cases}
-    for repeat in range(options.repeats):
+    for is_beside, repeat in itertools.product((False, True), range(options.repeats)):
         for case, values in results.items():
             case_mode, case_binary = case.split(":")
-            if case_mode != "download" or repeat == 0:
+            if case_mode.endswith("beside") == is_beside and not (
+                case_mode.startswith("download") and repeat
+            ):
                 values.append(measure_load(case_mode, Path(case_binary)))
     print((state / "bench.log").read_text().splitlines()[-1])
     print(
