@@ -101,8 +101,10 @@ func TestPermitDoesNotPrecedeItsCopyWhenTheRestartingNodeSlowsDown(t *testing.T)
 		time.Sleep(time.Second)
 		c.requestDrain("query-0")
 		time.Sleep(3 * time.Second)
-		c.runLocked(func() { c.nodes["query-0"].usedCores, c.nodes["query-0"].readRate = 5, 6000 })
-		c.runLocked(func() { c.nodes["query-1"].usedCores, c.nodes["query-1"].readRate = 2, 1500 })
+		// Stolen time lengthens the reads, and adds no CPU time.
+		c.runLocked(func() {
+			c.nodes["query-0"].extendReport = func(report *seguepb.NodeReport) { report.Replicas[0].ReadCores = 9.5 }
+		})
 		time.Sleep(time.Minute)
 		require.Contains(c, c.getDirective("query-0").GetDrainBlocker(), "query-1 would be overloaded")
 	})
