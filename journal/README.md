@@ -113,6 +113,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The development cluster](control/development-cluster.md)
 - [The downgrade](control/downgrade.md)
 - [Drain permits: grant, hand over, deliver](control/drain-permits.md)
+- [Predicting the load after a drain permit](control/permit-prediction.md)
 - [Binding a bucket to one etcd](control/etcd-binding.md)
 - [Garbage collection](control/garbage-collection.md)
 - [Features, the lower bound and the armed gate](control/gate-features-and-bounds.md)

@@ -18,6 +18,9 @@
 **A failed attempt.** A wait without a timeout blocks harmless restarts, because clients with a fixed concurrency saturate any number of nodes. Two builds without the exemption for one host restarted
 two query nodes of one core under 48 such clients. With a timeout of 15 s, the restart took 18.5 s and failed no search. Without one, both query nodes still waited when the run ended after 90 s.
 
+**In 0.8.0,** the timeout no longer grants such a permit, at the cost that this attempt showed. The blocker names the remedies, and a rollback is exempt: see [the prediction](../control/permit-prediction.md).
+`TestPermitThatSaturatesAReplicaWaitsForALastingDecreaseOfTheLoad` replaces both tests above.
+
 ## The duplicate
 
 **Cause.** A registered process with the same ID counted as dead if it did not answer within 250 ms.
