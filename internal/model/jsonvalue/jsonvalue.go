@@ -141,21 +141,6 @@ func AppendFloat(output []byte, value float64, bitCount int) []byte {
 // IsInteger reports whether a JSON number has neither a fraction nor an exponent.
 func IsInteger(number string) bool { return !strings.ContainsAny(number, ".eE") }
 
-// MaxDoubleDigitCount is the most significant digits that a float64 needs.
-const MaxDoubleDigitCount = 17
-
-// IsLongNumber reports whether a decimal number is written with more than MaxDoubleDigitCount digits after its leading
-// zeros. A shorter one may be how its writer prints the nearest float64.
-func IsLongNumber(number string) bool {
-	digitCount := 0
-	for index := 0; len(number) > MaxDoubleDigitCount && index < len(number) && number[index]|0x20 != 'e'; index++ {
-		if digit := number[index] - '0'; digit <= 9 && (digit > 0 || digitCount > 0) {
-			digitCount++
-		}
-	}
-	return digitCount > MaxDoubleDigitCount
-}
-
 // ParseDouble returns the float64 nearest to a JSON number. It refuses an integer that would read back as another
 // integer. JavaScript and Go write a large float64 as its shortest digits followed by zeros, so that form is accepted.
 func ParseDouble(number string) (float64, error) {

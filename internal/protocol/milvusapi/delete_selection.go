@@ -63,7 +63,7 @@ func newDeleteSelection(
 
 // encodeIdentity omits the name of the default partition, as a collection without partitions does.
 func (d deleteSelection) encodeIdentity(sentFilter *seguepb.Expression) ([]byte, error) {
-	identity, err := proto.MarshalOptions{Deterministic: true}.Marshal(filter.RoundDecimals(sentFilter))
+	identity, err := proto.MarshalOptions{Deterministic: true}.Marshal(sentFilter)
 	if d.partitionName != "" && d.partitionName != defaultPartition {
 		// No field of a message begins with a zero byte.
 		identity = append(append(identity, 0), d.partitionName...)

@@ -64,14 +64,6 @@ func parseFilterForSchema(
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
-// numberPrefix is not UTF-8, so no string of a client has it.
-const numberPrefix = "\xff"
-
-// NewNumberTemplate returns the template of a JSON number with all of its digits, for which the protocol has no type.
-func NewNumberTemplate(number string) *schemapb.TemplateValue {
-	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_StringVal{StringVal: numberPrefix + number}}
-}
-
 func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
 	switch value := template.GetVal().(type) {
 	case *schemapb.TemplateValue_BoolVal:
@@ -81,9 +73,6 @@ func decodeTemplate(template *schemapb.TemplateValue) (any, error) {
 	case *schemapb.TemplateValue_FloatVal:
 		return value.FloatVal, nil
 	case *schemapb.TemplateValue_StringVal:
-		if number, isNumber := strings.CutPrefix(value.StringVal, numberPrefix); isNumber {
-			return decodeJSONTemplate([]byte(number))
-		}
 		return value.StringVal, nil
 	case *schemapb.TemplateValue_ArrayVal:
 		return decodeTemplateArray(value.ArrayVal)
@@ -146,8 +135,7 @@ func convertJSONValue(value any) (any, error) {
 		if unsigned, err := strconv.ParseUint(typed.String(), 10, 64); err == nil {
 			return unsigned, nil
 		}
-		_, err := jsonvalue.ParseDouble(typed.String())
-		return typed, err
+		return jsonvalue.ParseDouble(typed.String())
 	case []any:
 		return convertElements(typed, convertJSONValue)
 	}

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/model/column"
-	"github.com/segue-db/segue/internal/model/jsonvalue"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -78,8 +77,6 @@ func decodeTemplate(text []byte) (*schemapb.TemplateValue, error) {
 	case !bytes.ContainsAny(text, ".eE"):
 		value, err := input.readInteger(64)
 		return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_Int64Val{Int64Val: value}}, err
-	case scanNumber(text).length == len(text) && jsonvalue.IsLongNumber(string(text)):
-		return milvusapi.NewNumberTemplate(string(text)), nil
 	}
 	value, err := input.readFloat64()
 	return &schemapb.TemplateValue{Val: &schemapb.TemplateValue_FloatVal{FloatVal: value}}, err

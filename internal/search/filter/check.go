@@ -122,13 +122,6 @@ func (p *parser) buildNode(
 	return result
 }
 
-// buildValueTest returns a condition that compares subject, or its elements, with constants.
-func (p *parser) buildValueTest(operator seguepb.FilterOperator, constants []value, subject operand) operand {
-	result := p.buildNode(operator, kindBoolean, encodeValues(constants...), subject)
-	result.expression.Path = encodeDecimals(constants...)
-	return result
-}
-
 func (p *parser) buildField(name token) operand {
 	p.countTerm(name.offset)
 	reference := &seguepb.Expression{Operator: operatorField}
@@ -224,7 +217,12 @@ func (p *parser) buildEquality(operator token, left, right operand) operand {
 	case left.expression == nil:
 		result = makeConstant(right.offset, makeBoolean(equalValues(left.toValue(), right.toValue(), 0)))
 	case right.expression == nil:
-		result = p.buildValueTest(operatorIn, p.appendAlternatives(nil, left, right.toValue()), left)
+		result = p.buildNode(
+			operatorIn,
+			kindBoolean,
+			encodeValues(p.appendAlternatives(nil, left, right.toValue())...),
+			left,
+		)
 	default:
 		result = p.buildNode(operatorEqual, kindBoolean, nil, left, right)
 	}
@@ -260,8 +258,8 @@ func (p *parser) buildOrdering(operator token, left, right operand) operand {
 	return p.buildNode(operatorLess, kindBoolean, nil, left, right)
 }
 
-// checkElements checks that list is a constant list whose elements have elementKind, and returns their alternatives.
-func (p *parser) checkElements(operator string, subject operand, elementKind kind, list operand) []value {
+// checkElements checks that list is a constant list whose elements have elementKind, and encodes it.
+func (p *parser) checkElements(operator string, subject operand, elementKind kind, list operand) *seguepb.ValueSet {
 	if list.expression != nil || list.kind != kindArray {
 		p.fail(list.offset, "%q needs a list of constants, found %s", operator, list.describe())
 	}
@@ -281,7 +279,7 @@ func (p *parser) checkElements(operator string, subject operand, elementKind kin
 		}
 		values = p.appendAlternatives(values, subject, element)
 	}
-	return values
+	return encodeValues(values...)
 }
 
 func (p *parser) buildMembership(operator token, subject, list operand) operand {
@@ -300,7 +298,7 @@ func (p *parser) buildMembership(operator token, subject, list operand) operand 
 	case len(list.elements) == 0:
 		result = makeConstant(subject.offset, makeBoolean(false))
 	default:
-		result = p.buildValueTest(operatorIn, values, subject)
+		result = p.buildNode(operatorIn, kindBoolean, values, subject)
 	}
 	if operator.text == "not" {
 		return p.buildNot(result)
@@ -330,7 +328,7 @@ func (p *parser) buildContainment(operator seguepb.FilterOperator, function stri
 			return lower != upper
 		})
 	}
-	result := p.buildValueTest(operator, p.checkElements(function, subject, elementKind, argument), subject)
+	result := p.buildNode(operator, kindBoolean, p.checkElements(function, subject, elementKind, argument), subject)
 	for _, element := range ambiguous {
 		p.countTerm(argument.offset)
 		values := encodeValues(p.appendAlternatives(nil, subject, element)...)

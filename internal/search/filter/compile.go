@@ -78,7 +78,7 @@ func (c *compiler) compileOperand(expression *seguepb.Expression, index, count, 
 }
 
 func (c *compiler) decodeLiteral(expression *seguepb.Expression) value {
-	values := c.decodeConstants(expression)
+	values := decodeValues(expression.GetValues())
 	if len(values) != 1 {
 		c.fail("%v has %d values, expected 1", expression.GetOperator(), len(values))
 		return value{}
@@ -189,7 +189,7 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 			negated,
 		)
 	case operatorIn:
-		return makeMembership(c.compileOperand(expression, 0, 1, depth), c.decodeConstants(expression), negated)
+		return makeMembership(c.compileOperand(expression, 0, 1, depth), decodeValues(expression.GetValues()), negated)
 	case operatorLike:
 		return makePatternMatch(c.compileOperand(expression, 0, 1, depth), c.decodeLiteral(expression).text, negated)
 	case operatorTextMatch:
@@ -197,7 +197,7 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 	case operatorIsNull:
 		return &nullTest{c.compileOperand(expression, 0, 1, depth), negated}
 	case operatorContainsAny, operatorContainsAll:
-		set := newValueSet(c.decodeConstants(expression))
+		set := newValueSet(decodeValues(expression.GetValues()))
 		result := &containment{
 			subject:     c.compileOperand(expression, 0, 1, depth),
 			set:         set,

@@ -20,10 +20,7 @@ const maxAlternativeCount = 256
 // makeFloatLiteral keeps the text of a literal that may be a midpoint, whose mantissa has at most 25 bits, if a writer
 // can have sent that text.
 func makeFloatLiteral(float float64, text string) value {
-	literal := makeNumber(text, float)
-	if literal.form == formDecimal {
-		return literal
-	}
+	literal := makeFloat(float)
 	if bits.TrailingZeros64(math.Float64bits(float)) >= 28 && float64(float32(float)) != float && gjson.Valid(text) {
 		literal.text = text
 	}
@@ -34,7 +31,7 @@ func makeFloatLiteral(float float64, text string) value {
 func (v value) roundToFloat32() (lower, upper value) {
 	float := v.toFloat()
 	if v.kind != kindNumber || math.Abs(float) >= math.MaxFloat32*(1+0x1p-25) {
-		return v.roundDecimal(), v.roundDecimal()
+		return v, v
 	}
 	var direct float64
 	switch v.form {
@@ -53,9 +50,6 @@ func (v value) roundToFloat32() (lower, upper value) {
 func (o operand) getBounds(constant value) (lower, upper value) {
 	if isFloat32(o.field) {
 		return constant.roundToFloat32()
-	}
-	if !o.keepsDecimals() {
-		constant = constant.roundDecimal()
 	}
 	return constant, constant
 }

@@ -20,11 +20,7 @@ func makeExpression(operator seguepb.FilterOperator, operands ...*seguepb.Expres
 }
 
 func makeLiteral(constant value) *seguepb.Expression {
-	return &seguepb.Expression{
-		Operator: operatorLiteral,
-		Values:   encodeValues(constant),
-		Path:     encodeDecimals(constant),
-	}
+	return &seguepb.Expression{Operator: operatorLiteral, Values: encodeValues(constant)}
 }
 
 func makeIn(subject *seguepb.Expression, values *seguepb.ValueSet) *seguepb.Expression {

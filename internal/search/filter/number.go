@@ -21,8 +21,6 @@ const (
 	formFloat
 	// formFloat32 occurs only in arrays.
 	formFloat32
-	// formDecimal has more digits than a float64; see decimal.go.
-	formDecimal
 )
 
 func makeInteger(integer int64) value { return value{kind: kindNumber, bits: integer} }
@@ -57,14 +55,8 @@ func convertJSONNumber(text string, float float64, form numberForm) value {
 			return makeUnsigned(integer)
 		}
 	}
-	if form == formSigned {
-		return makeNumber(text, float)
-	}
 	return makeFloat(float)
 }
-
-// isFloat reports whether the bits of a number are those of a float64.
-func (v value) isFloat() bool { return v.form == formFloat || v.form == formDecimal }
 
 func (v value) toFloat() float64 {
 	switch v.form {
@@ -85,15 +77,8 @@ func (v value) toBigInteger() *big.Int {
 
 // normalize returns a number that equals a 64-bit integer as an integer, so that equal numbers are identical.
 func (v value) normalize() value {
-	if v.kind != kindNumber || !v.isFloat() {
+	if v.kind != kindNumber || v.form != formFloat {
 		return v
-	}
-	return v.normalizeFloat()
-}
-
-func (v value) normalizeFloat() value {
-	if v.form == formDecimal {
-		return cmp.Or(v.toDecimal().toInteger(), v)
 	}
 	switch float := v.toFloat(); {
 	case float < -(1<<63) || float >= 1<<64 || float != math.Trunc(float):
@@ -107,12 +92,9 @@ func (v value) normalizeFloat() value {
 
 // compareNumbers compares the exact values.
 func compareNumbers(left, right value) int {
-	if left.isFloat() || right.isFloat() {
-		switch order := cmp.Compare(left.toFloat(), right.toFloat()); {
-		case order != 0 || left.form == right.form && (left.form == formFloat || left.text == right.text):
+	if left.form == formFloat || right.form == formFloat {
+		if order := cmp.Compare(left.toFloat(), right.toFloat()); order != 0 || left.form == right.form {
 			return order
-		case left.form == formDecimal || right.form == formDecimal:
-			return compareDecimals(left, right)
 		}
 		// The integer rounds to the float, so the float is a 64-bit integer or 2^64. The forms are then in ascending order.
 		left, right = left.normalize(), right.normalize()
@@ -129,7 +111,7 @@ func calculate(operator seguepb.FilterOperator, left, right value) value {
 	switch {
 	case left.kind != kindNumber || right.kind != kindNumber:
 		return value{}
-	case left.isFloat() || right.isFloat() || operator == operatorPower:
+	case left.form == formFloat || right.form == formFloat || operator == operatorPower:
 		return calculateFloats(operator, left.toFloat(), right.toFloat())
 	case left.form == formSigned && right.form == formSigned:
 		return calculateIntegers(operator, left.bits, right.bits)

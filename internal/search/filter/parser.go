@@ -4,7 +4,6 @@
 package filter
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -39,7 +38,7 @@ func (e *Error) Error() string {
 
 // Parse type-checks text against a schema and binds its templates. It returns nil if text is blank
 // or folds to true. A template value is a bool, int64, float64 or string, a slice of one of those,
-// a uint64, a json.Number, or an []any of template values. The error is an *Error.
+// a uint64, or an []any of template values. The error is an *Error.
 func Parse(schema *seguepb.Schema, text string, templates map[string]any) (*seguepb.Expression, error) {
 	return ParseWithReservation(schema, nil, text, templates, nil)
 }
@@ -391,13 +390,6 @@ func (p *parser) convertTemplate(name token, template any, depth int) operand {
 			p.fail(name.offset, "template %q holds %v, which is not a finite number", name.text, typed)
 		}
 		return makeConstant(name.offset, makeFloat(typed))
-	case json.Number:
-		float, err := typed.Float64()
-		if err != nil {
-			p.fail(name.offset, "template %q holds %.40s, which is not a finite number", name.text, typed)
-		}
-		p.countValues(name.offset, len(typed)/64)
-		return makeConstant(name.offset, makeNumber(typed.String(), float))
 	case string:
 		// Each use of a template copies it into the expression.
 		p.countValues(name.offset, len(typed)/64)

@@ -63,7 +63,7 @@ type value struct {
 	kind kind
 	form numberForm
 	bits int64
-	// text is a string, or the JSON text of an array or object. See also makeFloatLiteral and formDecimal.
+	// text is a string, or the JSON text of an array or object. See also makeFloatLiteral.
 	text string
 }
 
@@ -106,20 +106,13 @@ func equalValues(left, right value, depth int) bool {
 	if left.form == formFloat32 || right.form == formFloat32 {
 		left.form, right.form = formFloat32, formFloat32
 	}
-	hasDoubles := left.form == formFloat || right.form == formFloat
 	var elements []value
 	right.forEachElement(func(element value) bool {
-		if hasDoubles {
-			element = element.roundDecimal()
-		}
 		elements = append(elements, element)
 		return true
 	})
 	count, equal := 0, true
 	left.forEachElement(func(element value) bool {
-		if hasDoubles {
-			element = element.roundDecimal()
-		}
 		equal = count < len(elements) && equalValues(element, elements[count], depth+1)
 		count++
 		return equal
@@ -242,7 +235,7 @@ func encodeValues(values ...value) *seguepb.ValueSet {
 			set.Arrays = append(set.Arrays, []byte(v.text))
 		case v.form == formUnsigned:
 			set.UnsignedIntegers = append(set.UnsignedIntegers, uint64(v.bits))
-		case v.isFloat():
+		case v.form == formFloat:
 			set.Floats = append(set.Floats, v.toFloat())
 		default:
 			set.Integers = append(set.Integers, v.bits)
