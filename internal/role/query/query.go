@@ -70,7 +70,10 @@ type component struct {
 	cancel    context.CancelFunc
 	scheduler *scheduler.Scheduler
 	// loadPool has the goroutines of the replicas that are not complete.
-	loadPool *preempt.Pool
+	loadPool       *preempt.Pool
+	processorCount int
+	// caughtUpCount is the number of running replicas that have begun to serve.
+	caughtUpCount atomic.Int32
 	// strongReadCount is the number of reads that wait for a read index.
 	strongReadCount atomic.Int64
 	// resultBytes has maxNodeResultBytes.
@@ -92,6 +95,7 @@ func New(env *node.Env, config Config) node.Component {
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.scheduler = scheduler.New(c.ctx, runtime.GOMAXPROCS(0))
+	c.processorCount = runtime.GOMAXPROCS(0)
 	c.loadPool = preempt.NewPool(c.selectLoadConcurrency)
 	c.scheduler.SetSaturationProbe(scheduler.NewSaturationProbe(c.countLoadThreads))
 	c.scheduler.SetOversubscriptionProbe(scheduler.NewOversubscriptionProbe())
@@ -163,6 +167,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 				c.env,
 				config,
 				c.indexes[key.collectionID].Index,
+				newStartup(&c.caughtUpCount),
 				c.unflushed,
 				assignment,
 				c.reloadReplica,

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +31,8 @@ func (m *milestone) isReached() bool { return syncutil.IsClosed(m.reached) }
 // startup is the progress of a new replica. See docs/internals/replicas.md#readiness.
 type startup struct {
 	startTime time.Time
+	// caughtUpCount is that of the component.
+	caughtUpCount *atomic.Int32
 	// An opened replica has a view. An indexed one has its merged and scalar indexes, and a complete one also the
 	// structures that only make its reads cheaper. Meanwhile it replays the log.
 	opened, indexed, complete, replayed *milestone
@@ -40,9 +41,9 @@ type startup struct {
 	urgencyChanges chan struct{}
 }
 
-func newStartup() *startup {
+func newStartup(caughtUpCount *atomic.Int32) *startup {
 	return &startup{
-		startTime: time.Now(), urgencyChanges: make(chan struct{}, 1),
+		startTime: time.Now(), caughtUpCount: caughtUpCount, urgencyChanges: make(chan struct{}, 1),
 		opened: newMilestone(), indexed: newMilestone(), complete: newMilestone(), replayed: newMilestone(),
 	}
 }
@@ -115,6 +116,8 @@ func (r *replica) catchUp(ctx context.Context) error {
 		}
 	}
 	r.caughtUp.Store(true)
+	s.caughtUpCount.Add(1)
+	context.AfterFunc(ctx, func() { s.caughtUpCount.Add(-1) })
 	r.logger.Info("the replica serves", "is_complete", s.complete.isReached(), "duration", time.Since(s.startTime),
 		"opened_after", s.opened.time.Sub(s.startTime), "indexed_after", s.indexed.time.Sub(s.startTime),
 		"replayed_after", s.replayed.time.Sub(s.startTime))
@@ -126,25 +129,23 @@ func (r *replica) isIncomplete() bool { return r.caughtUp.Load() && !r.startup.c
 
 // selectLoadConcurrency gives the first loads every processor while no read can arrive, and otherwise half of them.
 func (c *component) selectLoadConcurrency() int {
-	for _, held := range *c.replicas.Load() {
-		if held.caughtUp.Load() {
-			return max(runtime.GOMAXPROCS(0)/2, 1)
-		}
+	if c.caughtUpCount.Load() > 0 {
+		return max(c.processorCount/2, 1)
 	}
-	return runtime.GOMAXPROCS(0)
+	return c.processorCount
 }
 
 // countLoadThreads returns about how many threads the first loads occupy on a node that answers no reads, or else 0.
 func (c *component) countLoadThreads() int {
+	if c.caughtUpCount.Load() > 0 {
+		return 0
+	}
 	threadCount := c.loadPool.CountHelpers()
 	for _, held := range *c.replicas.Load() {
-		if held.caughtUp.Load() {
-			return 0
-		}
 		// The opening of files has goroutines of its own.
-		if threadCount++; !held.startup.opened.isReached() {
-			threadCount += runtime.GOMAXPROCS(0)
+		if threadCount++; threadCount >= c.processorCount || !held.startup.opened.isReached() {
+			return c.processorCount
 		}
 	}
-	return min(threadCount, runtime.GOMAXPROCS(0))
+	return threadCount
 }

@@ -83,6 +83,9 @@ func TestFirstLoadHasEveryProcessorUntilAReplicaServes(t *testing.T) {
 		require.True(f.t, f.getReplica().canAnswer())
 		require.Equal(f.t, max(runtime.GOMAXPROCS(0)/2, 1), f.component.loadPool.GetLimit())
 		require.Zero(f.t, f.component.countLoadThreads())
+		f.component.ApplyDirective(&seguepb.NodeDirective{})
+		time.Sleep(time.Second)
+		require.Equal(f.t, loadingLimit, f.component.loadPool.GetLimit())
 	})
 }
 
