@@ -81,6 +81,8 @@ func (c *collection) replaySearch(s *searchCase, request *seguepb.ReadRequest, t
 	totals.addWork(c, -1)
 	for shardIndex := range c.views {
 		evictCaches(evicted)
+		// A node has just copied its request.
+		copy(evicted, request.Search.Probes[0])
 		start = time.Now()
 		response := c.executeRequest(shardIndex, request)
 		totals.shardTime += time.Since(start)
