@@ -38,6 +38,8 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The worst window is a burst on a busy host](search/peak-load.md)
 - [The cost of a search outside the index](search/request-cost.md)
 - [The cost of a call, with many nodes on a saturated host](search/many-nodes.md)
+- [How many hits a node returns, and who is asked again](search/share-counts.md)
+- [Packed probes](search/packed-probes.md)
 - [The transport between proxy and query node](search/read-transport.md)
 - [Recall audits select the search effort](search/recall-audits.md)
 - [Rows that the stored index cannot find](search/regions.md)

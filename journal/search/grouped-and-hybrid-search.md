@@ -118,3 +118,25 @@ On the 200,000 rows of that bug, in single runs of 2,000 queries on a busy host.
 | Plain rounds, at effort 8 | 2,830 | 0.996 | 4,965 | 0.997 |
 
 Under writes, the grouped class earns effort 5 and keeps a recall of 0.997, while `status` shows 0.996. Small groups rarely reached the quota round.
+
+## Winning back the quota's bytes
+
+We tried to meet the former bounds of `test/recall/grouping_test.go` with plain rounds, and failed. A trace of each round shows where the bytes are. With a group for each cluster, the first round scans about 70,000 of the 200,000 codes and fills one group,
+and the second scans about 150,000. With 200 categories in 128 dimensions, they scan 12,000 and 130,000, and a third round for the last group can scan all. So the cost is the depth that the stopping rule demands, which the quota had skipped at the price of recall.
+
+| First multiple, largest | A group for each cluster, MB (bound 1.7) | Uneven groups (bound 1.0) | 200 categories, first read | Their recall |
+| --- | --- | --- | --- | --- |
+| **2, 16** | 2.27 | 1.06 | 4.47 | 0.988 |
+| 2, 8 | 1.90 | 1.05 | 5.41 | 0.990 |
+| 2, 4 | 2.00 | 1.03 | 6.67 | 0.995 |
+| 2, 2 | 2.50 | 1.00 | 7.59 | 0.998 |
+| 1, 4 | 1.95 | 1.07 | 6.66 | 0.995 |
+| 4, 8 | 1.91 | 0.99 | 5.43 | 0.990 |
+
+No pair meets both bounds, and what helps the tests' 32 dimensions costs more in 128. The multiples and the bounds are unchanged.
+
+| Not built | Why |
+| --- | --- |
+| End the first round early once it has found few groups, and confirm their rows in a search of their own | That search is cheap only for groups of a few hundred rows, as in the test. For a real category it costs what it saves. |
+| Let the second round confirm them | It saves the first round, which is 30% in the first test but 8% in 128 dimensions, and needs a quota in the rerank again. |
+| Shares for the first read | The most promising with many shards, where a call without a share [costs 2.6 times as much](share-counts.md). But the rows of one group use up the shares of several nodes, so categories would always be repeated. |
