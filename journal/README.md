@@ -129,6 +129,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Added fields, partitions and TTL](control/schema-changes.md)
 - [Slow machines](control/slow-machines.md)
 - [Throttle](control/throttle.md)
+- [What a conversion waits for](control/conversion-speed.md)
 - [Undrop](control/undrop.md)
 - [Keeping background work away from searches and the log](control/worker-scheduling.md)
 - [Zones, and the pace of recovery](control/zones.md)

@@ -83,3 +83,5 @@ A new leader had no baselines, and its background work started at once. Every la
 The first step with samples now sets a latency's baseline. In the simulation, the first 20 s average 159 to 168 MiB/s; two seeds had 85 and 44 before.
 
 The PUT signal has since become [a geometric mean](../log/write-tail-latency.md#the-fix).
+
+The start rate and the recovery from noise have changed too: see [what a conversion waits for](conversion-speed.md#the-budget).
