@@ -210,9 +210,9 @@ func (r *read) waitForShard(ctx context.Context) error {
 	if err := r.reenterQueue(ctx, wake); err != nil || r.search == nil || r.compound != nil {
 		return err
 	}
-	// Without a connected replica or an earlier answer, the effort and the level factor were the larger defaults.
+	// Without a connected replica or an earlier answer, the features, effort and level factor were costlier defaults.
 	r.search.Effort, r.search.CodebookId, r.search.Probes = 0, 0, nil
-	r.prepareSearch(ctx)
+	r.prepareCalls(ctx)
 	return nil
 }
 
