@@ -114,6 +114,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Design review](control/design-review.md)
 - [The development cluster](control/development-cluster.md)
 - [The downgrade](control/downgrade.md)
+- [The restart of a whole cluster](control/whole-cluster-restart.md)
 - [Drain permits: grant, hand over, deliver](control/drain-permits.md)
 - [Predicting the load after a drain permit](control/permit-prediction.md)
 - [Binding a bucket to one etcd](control/etcd-binding.md)

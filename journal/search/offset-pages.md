@@ -76,5 +76,29 @@ That includes the first stage of the scenario `capacity`, which was not measured
 
 - **A refutation raises the effort without a write.** The first pages must change to reach the promised recall, and by the same argument some series then repeats a row. The two promises exclude each other, and the recall has priority.
 - **The effort falls up to about a second after the write,** so a series that begins in that second can span the change. Closing that needs an effort per log position on the query nodes. The flush and the idle rebuild that follow a write change the hits too.
-- **A stop of the whole cluster** resets the efforts, which are not stored. So does the eviction of an idle class when there are 4,096.
+- **A stop of the whole cluster** resets the efforts if [etcd lacks them](cold-traffic.md). So does the eviction of an idle class when there are 4,096.
 - A leader of 0.6.0 lowers efforts at any time.
+
+## A failed attempt to lower the effort without a write
+
+**Problem.** A collection that is loaded once and then only searched keeps effort 8 for good. The goal was to remove that cost while the pages of unchanged rows stay disjoint.
+
+**Built: the effort falls for a class that nobody has paged** ([patch](offset-pages-unpaged-classes.patch); run `make generate` after it). Single runs on a shared 32-core host:
+
+| | The effort falls only with a write | It also falls for an unpaged class |
+| --- | --- | --- |
+| `headline` without writes, 1.5 million rows, 1,500 searches/s: effort, recall | 8, 0.994 | 5, 0.985 |
+| CPU µs per search of the query nodes, and of the proxies | 584, 433 | 467, 364 |
+| Of 3,000 searches whose first pages precede all later ones, those that repeat a row | **0** | 32 |
+
+It saves 18% at that size, and brings the bug back: a first page does not show that a second will follow. Waiting for minutes without a later page would pass that test, and fail one with a longer pause. The patch is not applied.
+
+**Why each remedy has a price.** A query that was answered at effort 8 must keep those hits for as long as the rows are unchanged. So the cluster must either remember which queries those were, or answer none at effort 8.
+
+| Option, not built | Price |
+| --- | --- |
+| Prove the effort before the first search, with rows as queries | The proof says nothing about the clients' queries, and covers no filter. Queries unlike the rows would start below the promised recall, and their refutation would change the pages. |
+| Hold the first searches until they have proved the effort | A proof needs at least 69 queries, which a few synchronous clients never have in progress. |
+| Keep a bitmap of the hashes of the queries that had effort 8, and lower the effort for all others | The only option that keeps both promises. All proxies must agree on the bitmap, so the class's searches must stop while the leader collects it. A lost proxy or leader leaves it incomplete, a batch must be split by its bits, and the most frequent queries keep effort 8. It needs a new protocol on the search path. |
+
+The cost therefore stays. One write after the proof ends it, and the lower effort now outlasts a restart of all nodes.
