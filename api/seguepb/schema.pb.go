@@ -652,7 +652,9 @@ type Analyzer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tokenizer Tokenizer              `protobuf:"varint,1,opt,name=tokenizer,proto3,enum=segue.Tokenizer" json:"tokenizer,omitempty"`
 	// Applied in this order.
-	Filters       []*TokenFilter `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
+	Filters []*TokenFilter `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
+	// Under TOKENIZER_WORDS, the analyzer that the schema stores and earlier releases apply. It is never stored.
+	Unrevised     *Analyzer `protobuf:"bytes,3,opt,name=unrevised,proto3" json:"unrevised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *Analyzer) GetTokenizer() Tokenizer {
 func (x *Analyzer) GetFilters() []*TokenFilter {
 	if x != nil {
 		return x.Filters
+	}
+	return nil
+}
+
+func (x *Analyzer) GetUnrevised() *Analyzer {
+	if x != nil {
+		return x.Unrevised
 	}
 	return nil
 }
@@ -1125,10 +1134,11 @@ const file_seguepb_schema_proto_rawDesc = "" +
 	"\fBm25Function\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12$\n" +
-	"\x0einput_field_id\x18\x03 \x01(\rR\finputFieldId\"h\n" +
+	"\x0einput_field_id\x18\x03 \x01(\rR\finputFieldId\"\x97\x01\n" +
 	"\bAnalyzer\x12.\n" +
 	"\ttokenizer\x18\x01 \x01(\x0e2\x10.segue.TokenizerR\ttokenizer\x12,\n" +
-	"\afilters\x18\x02 \x03(\v2\x12.segue.TokenFilterR\afilters\"u\n" +
+	"\afilters\x18\x02 \x03(\v2\x12.segue.TokenFilterR\afilters\x12-\n" +
+	"\tunrevised\x18\x03 \x01(\v2\x0f.segue.AnalyzerR\tunrevised\"u\n" +
 	"\vTokenFilter\x12*\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.segue.TokenFilterTypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -1238,15 +1248,16 @@ var file_seguepb_schema_proto_depIdxs = []int32{
 	2,  // 5: segue.Field.hidden:type_name -> segue.HiddenField
 	3,  // 6: segue.Analyzer.tokenizer:type_name -> segue.Tokenizer
 	9,  // 7: segue.Analyzer.filters:type_name -> segue.TokenFilter
-	4,  // 8: segue.TokenFilter.type:type_name -> segue.TokenFilterType
-	5,  // 9: segue.Schema.fields:type_name -> segue.Field
-	6,  // 10: segue.Schema.partitions:type_name -> segue.Partition
-	5,  // 11: segue.SchemaChange.added_field:type_name -> segue.Field
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 8: segue.Analyzer.unrevised:type_name -> segue.Analyzer
+	4,  // 9: segue.TokenFilter.type:type_name -> segue.TokenFilterType
+	5,  // 10: segue.Schema.fields:type_name -> segue.Field
+	6,  // 11: segue.Schema.partitions:type_name -> segue.Partition
+	5,  // 12: segue.SchemaChange.added_field:type_name -> segue.Field
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_schema_proto_init() }

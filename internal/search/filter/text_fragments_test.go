@@ -10,7 +10,24 @@ import (
 	"github.com/segue-db/segue/internal/search/text"
 )
 
+// expectedMatches has the rows of a condition under the revised analyzer, and under the stored one.
+type expectedMatches struct{ ofWords, ofFragments []uint32 }
+
 func TestTextMatchOfARevisedFieldHasTheRowsOfTheEarlierOfItsProxyAndItsNode(t *testing.T) {
+	checkMatchesOfEachPair(t, &seguepb.Analyzer{}, text.CustomRevision,
+		[]string{"स्कूल", "स्टेशन", "स", "स स्टेशन", "कूल स", "bus"},
+		map[string]expectedMatches{
+			`TEXT_MATCH(title, "स्कूल")`:                           {[]uint32{0}, []uint32{0, 1, 2, 3, 4}},
+			`not TEXT_MATCH(title, "स")`:                           {[]uint32{0, 1, 5}, []uint32{5}},
+			`TEXT_MATCH(title, "स कूल", minimum_should_match=2)`:   {[]uint32{4}, []uint32{0, 4}},
+			`TEXT_MATCH(title, "स स्कूल", minimum_should_match=2)`: {[]uint32{}, []uint32{0, 4}},
+		})
+}
+
+// checkMatchesOfEachPair parses and evaluates each condition with and without revision, except both without.
+func checkMatchesOfEachPair(
+	t *testing.T, analyzer *seguepb.Analyzer, revision string, titles []string, matches map[string]expectedMatches,
+) {
 	stored := &seguepb.CollectionRecord{Schema: &seguepb.Schema{Fields: []*seguepb.Field{
 		{
 			Id:          100,
@@ -18,23 +35,18 @@ func TestTextMatchOfARevisedFieldHasTheRowsOfTheEarlierOfItsProxyAndItsNode(t *t
 			Type:        schema.TypeString,
 			PrimaryKey:  true,
 			EnableMatch: true,
-			Analyzer:    &seguepb.Analyzer{},
+			Analyzer:    analyzer,
 		},
 	}}}
 	revised := &seguepb.CollectionRecord{
 		Schema:     stored.GetSchema(),
-		Attributes: map[string][]byte{text.RevisionPrefix + "title": []byte(text.CustomRevision)},
+		Attributes: map[string][]byte{text.RevisionPrefix + "title": []byte(revision)},
 	}
 	columns := schema.NewBatch(stored.GetSchema())
-	for _, title := range []string{"स्कूल", "स्टेशन", "स", "स स्टेशन", "कूल स", "bus"} {
+	for _, title := range titles {
 		columns[0].Append([]byte(title))
 	}
-	for condition, expected := range map[string]struct{ ofWords, ofFragments []uint32 }{
-		`TEXT_MATCH(title, "स्कूल")`:                           {[]uint32{0}, []uint32{0, 1, 2, 3, 4}},
-		`not TEXT_MATCH(title, "स")`:                           {[]uint32{0, 1, 5}, []uint32{5}},
-		`TEXT_MATCH(title, "स कूल", minimum_should_match=2)`:   {[]uint32{4}, []uint32{0, 4}},
-		`TEXT_MATCH(title, "स स्कूल", minimum_should_match=2)`: {[]uint32{}, []uint32{0, 4}},
-	} {
+	for condition, expected := range matches {
 		for _, test := range []struct {
 			proxy, node *seguepb.CollectionRecord
 			rows        []uint32

@@ -26,6 +26,8 @@ const (
 // Analyzer divides texts into terms. It is not safe for concurrent use.
 type Analyzer struct {
 	definition *seguepb.Analyzer
+	// unrevised is nil unless definition has TOKENIZER_WORDS.
+	unrevised *Analyzer
 	// buffers alternate as the output of the filters.
 	buffers [2][]byte
 	// stems saves the stemmer's work for repeated tokens.
@@ -33,7 +35,13 @@ type Analyzer struct {
 }
 
 // NewAnalyzer returns the analyzer of a field. The stop words of each filter of definition are in ascending order.
-func NewAnalyzer(definition *seguepb.Analyzer) *Analyzer { return &Analyzer{definition: definition} }
+func NewAnalyzer(definition *seguepb.Analyzer) *Analyzer {
+	analyzer := &Analyzer{definition: definition}
+	if definition.GetUnrevised() != nil {
+		analyzer.unrevised = NewAnalyzer(definition.GetUnrevised())
+	}
+	return analyzer
+}
 
 // isASCIIAlphanumeric is indexed by byte.
 var isASCIIAlphanumeric = func() (table [256]bool) {

@@ -11,11 +11,12 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// A release before 0.8.0 reads a field of TOKENIZER_WORDS with TOKENIZER_STANDARD, which divides a word with a joiner into
-// fragments. Such a proxy or query node may serve the field during a rollback, and must find the rows that it finds alone:
+// A release before 0.8.0 reads a field of TOKENIZER_WORDS with Analyzer.unrevised. That divides a word with a joiner into
+// fragments, and can keep a stop word, which then is its own only fragment. Such a proxy or query node may serve the field
+// during a rollback, and must find the rows that it finds alone:
 //
 //   - A query has its terms, then querySeparator, then the terms of its fragments. An earlier node has no row with the
-//     separator or with a joiner, so it matches the fragments. This release ignores them.
+//     separator, with a joiner, or with a term that it removes, so it matches the fragments. This release ignores them.
 //   - An index has the terms of the fragments too, after fragmentPrefix. Only a query without the separator reads them.
 
 // No term has one of these bytes, which are not UTF-8.
@@ -45,22 +46,21 @@ func HasWholeWords(analyzer *seguepb.Analyzer) bool {
 	return analyzer.GetTokenizer() == seguepb.Tokenizer_TOKENIZER_WORDS
 }
 
-func (a *Analyzer) hasFragments(token []byte) bool {
-	return HasWholeWords(a.definition) && bytes.ContainsFunc(token, isJoiner)
-}
-
-// listFragmentTerms returns the terms of the fragments of token, or none if it has no joiner. Each is valid until the next.
+// listFragmentTerms returns the unrevised terms of token if it has a joiner or no term, and otherwise none. Each is valid
+// until the next.
 func (a *Analyzer) listFragmentTerms(token []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		if !a.hasFragments(token) {
-			return
-		}
-		for fragment := range bytes.FieldsFuncSeq(token, isJoiner) {
-			if term := a.filterToken(fragment); len(term) > 0 && !yield(term) {
-				return
-			}
+		if a.unrevised != nil && (bytes.ContainsFunc(token, isJoiner) || len(a.filterToken(token)) == 0) {
+			a.unrevised.ListTerms(token)(yield)
 		}
 	}
+}
+
+func (a *Analyzer) hasFragments(token []byte) bool {
+	for range a.listFragmentTerms(token) {
+		return true
+	}
+	return false
 }
 
 // BuildQuery returns the distinct terms of text in the order of their first occurrence, each weighted by its count.
@@ -133,7 +133,7 @@ func ResolveQuery(analyzer *seguepb.Analyzer, query *seguepb.SparseQuery) *segue
 // GetRowAnalyzer returns the analyzer whose terms are compared with terms, those of a query for a field of analyzer.
 func GetRowAnalyzer(analyzer *seguepb.Analyzer, terms [][]byte) *seguepb.Analyzer {
 	if HasWholeWords(analyzer) && FindSeparator(terms) < 0 {
-		return &seguepb.Analyzer{Filters: analyzer.GetFilters()}
+		return analyzer.GetUnrevised()
 	}
 	return analyzer
 }

@@ -11,10 +11,18 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 )
 
-var wordAnalyzer = &seguepb.Analyzer{
-	Tokenizer: seguepb.Tokenizer_TOKENIZER_WORDS,
-	Filters:   englishAnalyzer.GetFilters(),
-}
+// storedAnalyzer keeps "shoes" and "Free" and removes "willing". wordAnalyzer, its revision, does the opposite.
+var (
+	storedAnalyzer = &seguepb.Analyzer{Filters: []*seguepb.TokenFilter{
+		{Type: seguepb.TokenFilterType_TOKEN_FILTER_TYPE_LOWERCASE},
+		{Type: seguepb.TokenFilterType_TOKEN_FILTER_TYPE_ENGLISH_STEMMER},
+		{Type: seguepb.TokenFilterType_TOKEN_FILTER_TYPE_STOP, StopWords: []string{"Free", "shoes", "the", "will"}},
+	}}
+	wordAnalyzer = GetAnalyzer(
+		&seguepb.Field{Analyzer: storedAnalyzer},
+		map[string][]byte{RevisionPrefix: []byte(BuiltInRevision)},
+	)
+)
 
 func TestCombiningMarksContinueOnlyAWord(t *testing.T) {
 	for text, expected := range map[string]string{
@@ -36,7 +44,21 @@ func TestCombiningMarksContinueOnlyAWord(t *testing.T) {
 func TestQueryFindsTheRowsOfTheEarlierOfItsProxyAndItsNode(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawText := func() []byte {
-		parts := []string{"स", "्", "कूल", "re", "The", "shoes", "\u0301", " ", " ", "-"}
+		parts := []string{
+			"स",
+			"्",
+			"कूल",
+			"re",
+			"The",
+			"shoes",
+			"\u0301",
+			" ",
+			" ",
+			"-",
+			" shoe ",
+			" willing ",
+			" Free ",
+		}
 		var text []byte
 		for range 1 + random.IntN(6) {
 			text = append(text, parts[random.IntN(len(parts))]...)
@@ -48,7 +70,7 @@ func TestQueryFindsTheRowsOfTheEarlierOfItsProxyAndItsNode(t *testing.T) {
 		values.Append(drawText())
 	}
 	indexes := map[*seguepb.Analyzer][]*Index{}
-	for _, analyzer := range []*seguepb.Analyzer{englishAnalyzer, wordAnalyzer} {
+	for _, analyzer := range []*seguepb.Analyzer{storedAnalyzer, wordAnalyzer} {
 		indexes[analyzer] = []*Index{BuildIndex(analyzer, &values, nil), NewGrowingIndex(analyzer)}
 		indexes[analyzer][1].AppendRows(&values)
 	}
@@ -70,8 +92,8 @@ func TestQueryFindsTheRowsOfTheEarlierOfItsProxyAndItsNode(t *testing.T) {
 		text := drawText()
 		for _, test := range []struct{ proxy, node, expected *seguepb.Analyzer }{
 			{wordAnalyzer, wordAnalyzer, wordAnalyzer},
-			{englishAnalyzer, wordAnalyzer, englishAnalyzer},
-			{wordAnalyzer, englishAnalyzer, englishAnalyzer},
+			{storedAnalyzer, wordAnalyzer, storedAnalyzer},
+			{wordAnalyzer, storedAnalyzer, storedAnalyzer},
 		} {
 			query := ResolveQuery(test.node, NewAnalyzer(test.proxy).BuildQuery(text))
 			require.Len(t, query.GetWeights(), len(query.GetTerms()))

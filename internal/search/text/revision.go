@@ -29,8 +29,9 @@ func GetAnalyzer(field *seguepb.Field, attributes map[string][]byte) *seguepb.An
 	}
 	revised := &seguepb.Analyzer{Tokenizer: seguepb.Tokenizer_TOKENIZER_WORDS, Filters: field.Analyzer.GetFilters()}
 	if string(attributes[RevisionPrefix+field.GetName()]) == BuiltInRevision {
-		return MoveStopFilter(revised)
+		revised = MoveStopFilter(revised)
 	}
+	revised.Unrevised = field.GetAnalyzer()
 	return revised
 }
 
