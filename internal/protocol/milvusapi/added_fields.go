@@ -16,6 +16,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/transport/precondition"
 )
 
 var errEqualEarlierSchemaWrite = NewError(ErrOutcomeUnknown, "this call wrote nothing, because it may be the resend "+
@@ -24,6 +25,17 @@ var errEqualEarlierSchemaWrite = NewError(ErrOutcomeUnknown, "this call wrote no
 // AddCollectionField appends a nullable field without rewriting a row. It succeeds also if an equal field has been
 // added, since SDKs retry it.
 func (s *Server) AddCollectionField(
+	ctx context.Context, request *milvuspb.AddCollectionFieldRequest,
+) (*commonpb.Status, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		status, err := s.attemptFieldAddition(ctx, request)
+		if !errors.Is(err, ErrConcurrentChange) || attemptCount == maxAlterAttempts {
+			return status, err
+		}
+	}
+}
+
+func (s *Server) attemptFieldAddition(
 	ctx context.Context, request *milvuspb.AddCollectionFieldRequest,
 ) (*commonpb.Status, error) {
 	collection, err := s.findByNameOrID(ctx, request.GetCollectionName(), request.GetCollectionID())
@@ -42,7 +54,11 @@ func (s *Server) AddCollectionField(
 		CollectionId: collection.GetCollection().GetId(), Attributes: map[string][]byte{},
 		SchemaChange: &seguepb.SchemaChange{Change: &seguepb.SchemaChange_AddedField{AddedField: field}},
 	}
-	reviseAddedField(change.Attributes, collection, field, source)
+	if reviseAddedField(change.Attributes, collection, field, source); len(change.Attributes) > 0 {
+		// The attribute must not revise an equal field that an earlier release has added since.
+		revision := collection.GetCollection().GetHeader().GetRevision()
+		ctx = precondition.AppendValue(ctx, precondition.RecordRevisionKey, revision)
+	}
 	err = addFieldSettings(change.Attributes, &schemapb.CollectionSchema{Fields: []*schemapb.FieldSchema{source}},
 		&seguepb.Schema{Fields: []*seguepb.Field{field}})
 	if err != nil {
