@@ -13,7 +13,8 @@ The proxy analyzes the query, and the node the rows, so each pair of releases mu
 | Current | Earlier | Fragments | Those terms are the fragments. No row has the separator or a word with a mark. |
 | Earlier | Current | Fragments | A query without the separator also reads the fragments, which the index lists under a prefix. |
 
-The order of the stop filter needs nothing of this. Each side can only remove a term that the other keeps, which one of the two releases removes alone too.
+A stop word that only the revised order removes counts as its own fragment, so a mixed pair has the matches of the earlier release.
+The first version omitted that, on the wrong guess that each side only removes what one release removes alone: the two sides removed different words ([BUG-3201](../bugs/bug-3201-mixed-releases-remove-both-stop-words.md)).
 
 | Option | Why not |
 | --- | --- |
@@ -26,7 +27,7 @@ The order of the stop filter needs nothing of this. Each side can only remove a 
 None of these was built. An earlier review took the second index for necessary, and gave up.
 
 **Cost.** A word with a mark has postings for itself and for its fragments; other words have no more. The time to index is in [BUG-2222](../bugs/bug-2222-tokenizer-divides-at-marks.md).
-A query has one more term, and a delete by filter is parsed twice, because its resend must have the hash that an earlier proxy computes.
+A query has one more term, and a delete by filter is parsed twice, because its resend must have the hash that an earlier proxy computes. A [second hash](../bugs/bug-3200-different-deletes-share-identity.md) distinguishes the revised terms.
 
 While releases are mixed, replicas can differ in their matches, and BM25 scores are approximate: lengths count words on one node and fragments on another.
 After a rollback to 0.7.0, a field of this release has 0.6.0's order of stop words. No stored form suits both: 0.6.0 accepts only its own.

@@ -57,6 +57,18 @@ func (c *testCluster) checkMarkedWords(stage string, hasWholeWords bool) {
 	}
 }
 
+// restartRoleFrom restarts the nodes of role with the binaries in directory.
+func (c *testCluster) restartRoleFrom(role, directory string) {
+	require.NoError(c.t, c.UpdateConfig(func(config *localcluster.Config) {
+		config.Binaries = map[uint32]string{config.Generation: getServerPath(directory, config.Generation)}
+	}))
+	for _, node := range c.readState().Nodes {
+		if node.Role == role {
+			require.NoError(c.t, c.RestartNode(c.ctx, node.ID, localcluster.NodeOptions{}))
+		}
+	}
+}
+
 func TestKeywordSearchKeepsWordsWithCombiningMarks(t *testing.T) {
 	t.Parallel()
 	config := makeMinimalConfig()
@@ -64,6 +76,7 @@ func TestKeywordSearchKeepsWordsWithCombiningMarks(t *testing.T) {
 	c := startCluster(t, config)
 	c.writeMarkedWords()
 	c.checkMarkedWords("new field", true)
+	c.checkKeyOfDeletedWord()
 }
 
 func TestRevisedAnalyzerLosesNoMatchBesideAPreviousRelease(t *testing.T) {
@@ -76,25 +89,15 @@ func TestRevisedAnalyzerLosesNoMatchBesideAPreviousRelease(t *testing.T) {
 	config.Generation = localcluster.LatestGeneration
 	c := startCluster(t, config)
 	c.writeMarkedWords()
-	restartRole := func(role, directory string) {
-		require.NoError(t, c.UpdateConfig(func(config *localcluster.Config) {
-			config.Binaries = map[uint32]string{config.Generation: getServerPath(directory, config.Generation)}
-		}))
-		for _, node := range c.readState().Nodes {
-			if node.Role == role {
-				require.NoError(t, c.RestartNode(c.ctx, node.ID, localcluster.NodeOptions{}))
-			}
-		}
-	}
 
-	restartRole(localcluster.RoleProxy, directory)
+	c.restartRoleFrom(localcluster.RoleProxy, directory)
 	c.checkMarkedWords("previous proxies", false)
-	restartRole(localcluster.RoleQuery, directory)
-	restartRole(localcluster.RoleCoordinator, directory)
+	c.restartRoleFrom(localcluster.RoleQuery, directory)
+	c.restartRoleFrom(localcluster.RoleCoordinator, directory)
 	c.createMarkedWords()
 	c.checkMarkedWords("previous release", false)
-	restartRole(localcluster.RoleProxy, binDirectory)
+	c.restartRoleFrom(localcluster.RoleProxy, binDirectory)
 	c.checkMarkedWords("previous query nodes", false)
-	restartRole(localcluster.RoleQuery, binDirectory)
+	c.restartRoleFrom(localcluster.RoleQuery, binDirectory)
 	c.checkMarkedWords("upgraded again", true)
 }

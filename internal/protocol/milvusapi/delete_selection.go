@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
 
@@ -20,7 +21,9 @@ type deleteSelection struct {
 	hasPartitionFilter bool
 	// sentFilter lacks the partition's ID, and has the dynamic key of each name that has since become a field. It has
 	// the terms of the stored analyzers, as on a proxy of an earlier release.
-	sentFilter    *seguepb.Expression
+	sentFilter *seguepb.Expression
+	// filterHash covers sentFilter with the terms of the revised analyzers, which distinguish more filters.
+	filterHash    uint64
 	partitionName string
 }
 
@@ -36,29 +39,29 @@ func newDeleteSelection(
 	if partitionFilter := matchPartitions(collection, partitionIDs); partitionIDs != nil && partitionFilter != nil {
 		selection.filter, selection.hasPartitionFilter = filter.And(expression, partitionFilter), true
 	}
-	current := getSchema(collection)
-	var sentSchemas []*seguepb.Schema
-	if schema.FindDynamicField(current) != nil && slices.ContainsFunc(current.GetFields(), schema.IsAdded) {
-		original := proto.CloneOf(current)
+	sentSchema := getSchema(collection)
+	parseSentFilter := func(sentSchema *seguepb.Schema, attributes map[string][]byte) (*seguepb.Expression, error) {
+		return parseFilterForSchema(
+			findReservation(ctx), sentSchema, attributes, request.GetExpr(), request.GetExprTemplateValues())
+	}
+	if schema.FindDynamicField(sentSchema) != nil && slices.ContainsFunc(sentSchema.GetFields(), schema.IsAdded) {
+		original := proto.CloneOf(sentSchema)
 		original.Fields = slices.DeleteFunc(original.Fields, schema.IsAdded)
-		sentSchemas = append(sentSchemas, original)
-	}
-	if slices.ContainsFunc(current.GetFields(), (*seguepb.Field).GetEnableMatch) {
-		sentSchemas = append(sentSchemas, current)
-	}
-	for _, sentSchema := range sentSchemas {
-		sentFilter, err := parseFilterForSchema(
-			findReservation(ctx), sentSchema, nil, request.GetExpr(), request.GetExprTemplateValues())
+		sentFilter, err := parseSentFilter(original, collection.GetCollection().GetAttributes())
 		if errors.Is(err, ErrUnavailable) {
 			return selection, err
 		}
 		// A filter that the original schema refuses had no attempt before its fields were added.
 		if err == nil {
-			selection.sentFilter = sentFilter
-			break
+			selection.sentFilter, sentSchema = sentFilter, original
 		}
 	}
-	return selection, nil
+	identity, err := selection.encodeIdentity(selection.sentFilter)
+	selection.filterHash = xxhash.Sum64(identity)
+	if err == nil && slices.ContainsFunc(sentSchema.GetFields(), (*seguepb.Field).GetEnableMatch) {
+		selection.sentFilter, err = parseSentFilter(sentSchema, nil)
+	}
+	return selection, err
 }
 
 // encodeIdentity omits the name of the default partition, as a collection without partitions does.

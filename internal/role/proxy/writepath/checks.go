@@ -155,7 +155,7 @@ func (o *writeOperation) findExcludedContent(ctx context.Context, log uint32) er
 			return err
 		}
 		if isLogged {
-			return milvusapi.ErrEqualWrite
+			return cmp.Or[error](o.checkFilterMarker(ctx, log, hash), milvusapi.ErrEqualWrite)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/segue-db/segue/internal/format/chunk"
@@ -26,6 +27,32 @@ func makeMarkerID(callHash uint64, writeID chunk.RequestID) (marker chunk.Reques
 // hashPartialCall returns the prefix of the further marker of a keyed partial upsert. With a value for each field, such a
 // call has the request ID and the marker of a whole upsert.
 func hashPartialCall(callHash uint64) uint64 { return ^callHash }
+
+// makeFilterMarkerID returns the further marker of a keyed delete by filter. Its prefix is that of one attempt, so the
+// marker of a refused attempt describes no other write.
+func makeFilterMarkerID(writeID chunk.RequestID, filterHash uint64) (marker chunk.RequestID) {
+	binary.LittleEndian.PutUint64(marker[:], xxhash.Sum64(writeID[:]))
+	binary.LittleEndian.PutUint64(marker[wal.RequestIDPrefixBytes:], filterHash)
+	return marker
+}
+
+// checkFilterMarker returns ErrKeyReused if the write with contentHash in log has another FilterHash than the request. A
+// proxy before 0.8.0 logs none, and does not distinguish the two filters.
+func (o *writeOperation) checkFilterMarker(ctx context.Context, log uint32, contentHash uint64) error {
+	if o.request.FilterHash == 0 || o.request.NeedsDeliveryNotice {
+		return nil
+	}
+	write := o.makePrefixLookup(log, contentHash)
+	if isLogged, err := o.logs.FindRequest(ctx, write); err != nil || !isLogged {
+		return err
+	}
+	expectedID := makeFilterMarkerID(write.ID, o.request.FilterHash)
+	marker := o.makePrefixLookup(log, binary.LittleEndian.Uint64(expectedID[:]))
+	if isLogged, err := o.logs.FindRequest(ctx, marker); err != nil || !isLogged || marker.ID == expectedID {
+		return err
+	}
+	return milvusapi.ErrKeyReused
+}
 
 func (o *writeOperation) hasKey() bool {
 	return o.request.CallHash != 0 && !o.request.NeedsDeliveryNotice

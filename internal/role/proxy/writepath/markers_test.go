@@ -156,3 +156,37 @@ func TestWholeUpsertIsNotAcknowledgedAsTheResendOfAPartialOne(t *testing.T) {
 	_, err := w.Write(t.Context(), f.makeMarkedUpsert(5, 7))
 	require.ErrorContains(t, err, "a partial upsert had its idempotency key")
 }
+
+func TestKeyedDeleteIsComparedWithTheFilterHashOfTheLoggedAttempt(t *testing.T) {
+	// A FilterHash of 0 stands for a proxy of an earlier release.
+	for _, test := range []struct {
+		firstHash, secondHash uint64
+		expected              error
+	}{
+		{1, 1, milvusapi.ErrEqualWrite},
+		{1, 2, milvusapi.ErrKeyReused},
+		{0, 1, milvusapi.ErrEqualWrite},
+		{1, 0, milvusapi.ErrEqualWrite},
+	} {
+		for _, firstKeys := range [][]int64{{7}, nil} {
+			f := startLogFixture(t)
+			w := f.addWriter()
+			deleteRows := func(collection *milvusapi.Collection, filterHash uint64, keys ...int64) error {
+				_, err := w.Write(t.Context(), &milvusapi.WriteRequest{
+					Collection: collection, Mutation: record.Mutation{Operation: record.Delete},
+					CallHash: 4, ContentHash: 5, ExcludedContentHashes: []uint64{5}, FilterHash: filterHash,
+					ReadRows: func(context.Context) (column.Batch, error) {
+						return writetest.MakeRows(0, keys...)[:1], nil
+					},
+				})
+				return err
+			}
+			unlisted := &milvusapi.Collection{Name: "unlisted", Collection: f.Collection.Collection}
+			require.ErrorIs(t, deleteRows(unlisted, 3, 7), milvusapi.ErrStaleName)
+			require.NoError(t, deleteRows(f.Collection, test.firstHash, firstKeys...))
+			require.NoError(t, f.upsertRows(w, 2, 8))
+			require.ErrorIs(t, deleteRows(f.Collection, test.secondHash, 8), test.expected, "%v", test)
+			assert.EqualValues(t, 2, f.ReadValue(8))
+		}
+	}
+}
