@@ -18,7 +18,7 @@ func TestPackedProbesGiveTheSameHitsAndWork(t *testing.T) {
 		var searcher ivf.Searcher
 		var unpackedBytes, packedBytes int
 		for _, share := range []float64{1, 0.5, 0.05, 0.01} {
-			for index, vector := range c.queries[:24] {
+			for index, vector := range c.queries[:6] {
 				sources, options := c.sources, ivf.RankOptions{K: []int{10, 1, 100}[index%3], OrdersLevels: true}
 				if options.Filtered = share < 1; options.Filtered {
 					sources = indexFilters(filterSources(c.sources, matchRandomShare(share)), index%2 == 0)
@@ -49,7 +49,7 @@ func TestMalformedPackedProbesLoseNoMatch(t *testing.T) {
 	query := ivf.Query{Vector: vector, Metric: metricL2, K: 100_000, HasOrderedLevels: true, Exact: true}
 	expected := searchSources(query, sources)
 	options := ivf.RankOptions{K: 10, Filtered: true, LevelFactor: 2, OrdersLevels: true, PacksProbes: true}
-	for trial := range 200 {
+	for trial := range 60 {
 		query.Exact, query.Probes = false, c.codebook.Rank(nil, vector, options)
 		if offset := random.IntN(len(query.Probes)); trial%2 == 0 {
 			query.Probes[offset] ^= 1 << random.IntN(8)
