@@ -20,6 +20,8 @@ proxy's queue as retries. That starts 64 of them, and 4 times the root of the ba
 A prober that ends passes its shards to parked reads. A probe that has no answer for 250 ms releases them, because it may be a long scan on a replica that serves.
 
 **Result.** 618 refused calls for 201 searches in 8 s, instead of 38,000 to 58,000. All were answered.
+In one run each at 4,000 searches/s, both replicas of a shard were down for 5 s. 0.7.0 then failed 1,158 searches and repeated 5,533, and its proxies used 2.2 to 3.8 cores during the outage. With the fix none failed or was repeated, and they used at most 1.0.
+The backlog took 6 s to drain, and new searches waited behind it. That build also had the faster load and the smaller calls of 0.8.0.
 
 **Tests.** `TestReadsOfAnUnservedShardSendNoCallAndAreReleasedThroughTheQueue`, `TestParkedReadsContinueTheProbesOfACanceledRead`, `TestFailureOfOneReadParksNoOther`, `TestUnansweredProbeReleasesTheParkedReads`,
 `TestProxyRecognizesTheRefusalsOfAMissingAndAStaleReplica`.

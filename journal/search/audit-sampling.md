@@ -37,3 +37,23 @@ The two builds ran at the same time on a shared 32-core host, at a load average 
 | 771301, after | 3,215 | 3,812 | 3,187 |
 
 The mean effort fell at most about 2 s later than before. The full size was not run.
+
+## The lower recall of 0.7.0
+
+`headline`'s recall was [0.002 to 0.010 below that of 0.6.0](../measurements/cost-of-fixes-in-0.7.0.md) in six pairs of runs. We suspected this sampling, or the delayed fall of the effort. **Neither is the cause, and the difference did not recur.**
+
+The three pairs with 0.004 to 0.010 ran 34ec7682, which has neither change. Its `search/ivf`, `search/recall`, audits and `bench` are identical to those of 0.6.0.
+We then repeated the comparison of the two releases with more samples than the usual 500. The cells have 0.6.0 first.
+
+| Rows, seed | Samples per stage | Baseline | Restart | After it |
+| --- | --- | --- | --- | --- |
+| 10 million, 731801, on a separate 32-core machine | Up to 1,000 | 0.9731, 0.9731 | 0.9751, 0.9726 | 0.9740, 0.9790 |
+| 1.2 million, 810101; the mean of three pairs | 3,900, 1,250, 380 | 0.9874, 0.9881 | 0.9880, 0.9868 | 0.9901, 0.9891 |
+| 1 million, 810101, through the finalization | 2,000, 1,100, 8,000 | 0.9893, 0.9896 | 0.9899, 0.9906 | 0.9888, 0.9895 |
+| 2 million, 9103, on generation 2 | 2,000 | 0.9870, 0.9867 | | |
+
+In the first row, a trace of each audit shows both releases at effort 5 within a second, and until the end. Their audits had losses of about 0.02 alike.
+
+**What can explain it.** The reported figure is the lowest of three stages, each with a standard error of about 0.003 at 500 samples (estimated). That covers one pair, but hardly a mean of 0.007 over three.
+The two groups of values, 0.975 to 0.978 and 0.967 to 0.971, are also about as far apart as efforts 6 and 5. If effort 5 is near the permitted loss for that seed, chance decides whether a run proves it, and 0.6.0's higher CPU time in two of those pairs would fit.
+That is a guess: those runs kept no efforts, and the seed was not repeated with 10 million rows. A comparison of recalls needs `--recall-samples 2000`, several seeds, and the `mean_effort` of the timeline.
