@@ -31,6 +31,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Prefixes of wide codes](search/prefix-codes.md)
 - [When a search stops, if the nearest rows are gone](search/probe-widening.md)
 - [The proxy's read path](search/proxy-read-path.md)
+- [Replicas that stall, or have just restarted](search/stalling-replicas.md)
 - [The admission of reads](search/read-admission.md)
 - [Batching between proxy and query node](search/read-batching.md)
 - [Decoding reads without allocation](search/read-codec.md)
@@ -117,6 +118,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The restart of a whole cluster](control/whole-cluster-restart.md)
 - [Drain permits: grant, hand over, deliver](control/drain-permits.md)
 - [Predicting the load after a drain permit](control/permit-prediction.md)
+- [Shifting the reads before a drain permit](control/read-shifting.md)
 - [Binding a bucket to one etcd](control/etcd-binding.md)
 - [Garbage collection](control/garbage-collection.md)
 - [Features, the lower bound and the armed gate](control/gate-features-and-bounds.md)
