@@ -15,7 +15,7 @@ Only the last two were built. The others were rejected by reasoning.
 | Refuse the repair | Built. Alone it leaves no way to the rows in a bucket without versions. |
 | A copy of the record in etcd | Built. etcd already has the revision that reveals the damage. |
 
-Beside each revision, etcd has the sum of the schema's epoch and its last partition ID, which every schema change raises. A copy is used only if it has that sum, so an outdated copy leads to the refusal.
+Beside each revision, etcd has the sum of the schema's epoch, its last partition ID and the number of splits, which every schema change and split raises. A copy is used only if it has that sum, so an outdated copy leads to the refusal.
 A leader of 0.7.0 stores no sums. The repair then needs the directory's epoch, and refuses any record with partitions, because a further partition leaves the epoch as it is.
 
 ## The other counters
@@ -26,7 +26,8 @@ A leader of 0.7.0 stores no sums. The repair then needs the directory's epoch, a
 | The revision of a row removal | The same. A replica ignored each removal up to the lost revision. |
 | Database IDs | They continue from the time too. Clients only display them. |
 | The gate's proposal number | It exceeds the one that the proposing leader has seen. Only running nodes compare it. |
-| Collection IDs, shard IDs, coordinator epochs | Unchanged: the bucket's objects, the sealed manifests and the directory show them. |
+| Collection IDs, coordinator epochs | Unchanged: the bucket's objects and the directory show them. |
+| Shard IDs | The copy has them. The first version relied on the sealed manifests, which garbage collection deletes ([BUG-3203](../bugs/bug-3203-repair-abandons-split-shards.md)). |
 | Codebook, segment and snapshot IDs, loss marks | Unchanged: they are random. |
 
 ## What remains

@@ -62,7 +62,11 @@ func (a *Auditor) auditCollection(ctx context.Context, collectionID uint64, dept
 	}
 	mirror.SetFindings(collectionID, slices.Concat(
 		catalog.AuditRecords(records, trimPoints), findUnlistedSnapshots(records, mirror.Epoch()), fileDamages))
-	return nil
+	if mirror.CheckIntact(collectionID) == nil {
+		return nil
+	}
+	// The damage may follow from a record that is older than several splits, and no remedy may abandon their shards.
+	return mirror.ClaimListedManifests(ctx, collectionID)
 }
 
 // auditFiles returns the damaged files that queries or snapshots need. A listing only selects the files to read.

@@ -17,8 +17,12 @@ import (
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
-const manualRemedy = "none: no copy exists. Restore the object from the bucket's version history or a backup, " +
-	"or drop and purge the collection"
+const (
+	manualRemedy = "none: no copy exists. Restore the object from the bucket's version history or a backup, " +
+		"or drop and purge the collection"
+	splitRemedy = "none: the collection's record is older than a split, and no copy exists. Restore the record " +
+		"from the bucket's version history or a backup"
+)
 
 // remedy is what a repair does about one damage.
 type remedy struct {
@@ -98,10 +102,10 @@ func (a *Auditor) planRestoration(damage catalog.Damage, replacement catalog.Rec
 		r.LosesData = true
 	}
 	if damage.LacksSchemaChanges {
-		r.Remedy = "none: rows may have fields or partitions that every copy of the record lacks. Restore the record's " +
-			"last version from the bucket's version history, or the collection from a backup"
+		r.Remedy = "none: rows may have fields, partitions or shards that every copy of the record lacks. Restore the " +
+			"record's last version from the bucket's version history, or the collection from a backup"
 		if damage.HasDiverged {
-			r.Remedy = "none: rows may have fields or partitions that only the stored version has. Stop the " +
+			r.Remedy = "none: rows may have fields, partitions or shards that only the stored version has. Stop the " +
 				"coordinators, copy it to its shadow, and start them"
 		}
 		r.LosesData = false
@@ -137,6 +141,8 @@ func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.D
 	case damage.Kind == catalog.DamageCodebookEntry || damage.IsDerived():
 		r.Remedy = "index the affected segments again; loses nothing"
 		r.apply = func(ctx context.Context) error { return a.removeIndexes(ctx, records.ID, damage) }
+	case damage.Kind == catalog.DamageFile && isReplacedInLaterShards(records, damage.Key):
+		r.Remedy = splitRemedy
 	case damage.Kind == catalog.DamageFile:
 		return a.planFileRemoval(records.ID, damage, marker)
 	case damage.Kind == catalog.DamageSnapshotReference:
@@ -147,8 +153,7 @@ func (a *Auditor) planRemedy(records catalog.CollectionRecords, damage catalog.D
 	case damage.Key == catalog.FormatCollectionKey(records.ID):
 		r.Remedy = manualRemedy
 	case hasLaterShards(records) && records.IsLiveShard(damage.ShardID):
-		r.Remedy = "none: the collection's record is older than a split, and no copy exists. Restore the record " +
-			"from the bucket's version history or a backup"
+		r.Remedy = splitRemedy
 	default:
 		return a.planShardRestart(records, damage, marker)
 	}
@@ -161,6 +166,26 @@ func hasLaterShards(records catalog.CollectionRecords) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(records.Manifests)), func(shardID uint32) bool {
 		return shardID > lastID
 	})
+}
+
+// isReplacedInLaterShards reports whether a sealed shard of the record has the file at key, and its descendants no
+// longer have. The two children of an unfinished split have each file of their parent.
+func isReplacedInLaterShards(records catalog.CollectionRecords, key string) bool {
+	lastID, laterCount, isInParent := compaction.GetLastShardID(records.Collection), 0, false
+	for shardID, manifest := range records.Manifests {
+		hasFile := slices.ContainsFunc(
+			catalog.ListContentsReferences(manifest.GetContents(), catalog.UseQuery),
+			func(reference catalog.Reference) bool { return reference.File.GetKey() == key })
+		switch {
+		case shardID <= lastID:
+			isInParent = isInParent || hasFile && manifest.GetSealed() && records.IsLiveShard(shardID)
+		case hasFile && !manifest.GetSealed():
+			return false
+		default:
+			laterCount++
+		}
+	}
+	return isInParent && laterCount > 1
 }
 
 // planShardRestart is the remedy for a manifest of which no copy is recent enough.

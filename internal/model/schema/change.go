@@ -77,9 +77,16 @@ func ListDefinedFields(schema *seguepb.Schema) (fields []*seguepb.Field) {
 	return fields
 }
 
-// CountChanges returns a number that each change of schema increases. It is 0 before the first.
-func CountChanges(schema *seguepb.Schema) uint64 {
-	return schema.GetEpoch() + schema.GetLastPartitionId()
+// CountChanges returns a number that each change of the schema of record, and each split of a shard, increases. It is 0
+// before the first. record may be nil.
+func CountChanges(record *seguepb.CollectionRecord) uint64 {
+	var usedIDCount int
+	for _, shard := range record.GetShards() {
+		usedIDCount = max(usedIDCount, int(shard.GetId())+1)
+	}
+	// A split uses two further IDs, and adds one shard.
+	splitCount := max(usedIDCount-len(record.GetShards()), 0)
+	return record.GetSchema().GetEpoch() + record.GetSchema().GetLastPartitionId() + uint64(splitCount)
 }
 
 // ApplyChange leaves a record that has the change as it is. readingsMs is that of SetTTL, with the local clock first.

@@ -25,7 +25,8 @@ const (
 )
 
 // collectionProgress keeps in etcd the revision of each collection's record, and a copy of the record as of its last
-// schema change. Stored rows have the IDs of fields and partitions, so no repair may continue from an earlier schema.
+// schema change or split. Stored rows have the IDs of fields, partitions and shards, so no repair may continue from an
+// earlier record.
 type collectionProgress struct {
 	registry registry
 	mirror   *catalog.Mirror
@@ -74,7 +75,8 @@ func newMinRevisions(registry registry, progress *seguepb.BucketProgress) catalo
 	}
 }
 
-// storeSchemaChange precedes the acknowledgment of a schema change. After a failure, storeChanges repeats it.
+// storeSchemaChange precedes the acknowledgment of a schema change. After a failure, storeChanges repeats it. The
+// caller must not hold the catalog's slot, since each call takes schemaChangeStoreTimeout while etcd is down.
 func (p *collectionProgress) storeSchemaChange(ctx context.Context, collectionID uint64) {
 	ctx, cancel := context.WithTimeout(ctx, schemaChangeStoreTimeout)
 	defer cancel()
@@ -144,14 +146,14 @@ func (p *collectionProgress) storeRevisions(ctx context.Context) error {
 	return err
 }
 
-// storeCopy stores a collection's record if it has the schema of the stored count, and etcd lacks that.
+// storeCopy stores a collection's record if it has the stored count, and etcd lacks that.
 func (p *collectionProgress) storeCopy(ctx context.Context, collectionID uint64) (isWritten bool, _ error) {
 	count := p.stored.GetSchemaChangeCounts()[collectionID]
 	if count == p.copyChangeCounts[collectionID] {
 		return false, nil
 	}
 	record := p.mirror.GetCollection(collectionID)
-	if schema.CountChanges(record.GetSchema()) != count {
+	if schema.CountChanges(record) != count {
 		return false, nil
 	}
 	data, err := proto.Marshal(record)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 // To claim a record is to read it, compare it with the mirror's copy and its shadow, and store the mirror's epoch
@@ -111,6 +112,17 @@ func (m *Mirror) ClaimManifest(ctx context.Context, collectionID uint64, shardID
 		return nil
 	}
 	return m.claim(ctx, locateManifest(collectionID, shardID), false, m.storeEpochIfPresent)
+}
+
+// ClaimListedManifests is ClaimManifest for each manifest of a collection that the bucket lists.
+func (m *Mirror) ClaimListedManifests(ctx context.Context, collectionID uint64) error {
+	objects, err := objstore.List(ctx, m.catalog.store, formatManifestPrefix(collectionID), "", 0)
+	for index := 0; index < len(objects) && err == nil; index++ {
+		if shardID, isManifest := ParseManifestKey(objects[index].Key); isManifest {
+			err = m.ClaimManifest(ctx, collectionID, shardID)
+		}
+	}
+	return err
 }
 
 func (m *Mirror) storeEpoch(record Record) error {

@@ -52,7 +52,7 @@ type Damage struct {
 	HasDiverged bool
 	// HasOutdatedCopy is set if a version after Copy is lost.
 	HasOutdatedCopy bool
-	// LacksSchemaChanges is set if rows may have fields or partitions that Copy lacks, whose IDs it would allocate again.
+	// LacksSchemaChanges is set if rows may have fields, partitions or shards that Copy lacks, whose IDs it would reuse.
 	LacksSchemaChanges bool
 	// ShardID is set for a manifest, and the next two fields for a snapshot, as far as they are known.
 	ShardID                  uint32

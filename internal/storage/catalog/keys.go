@@ -65,7 +65,11 @@ func FormatCollectionKey(collectionID uint64) string {
 
 // FormatManifestKey returns the key of a shard's manifest.
 func FormatManifestKey(collectionID uint64, shardID uint32) string {
-	return fmt.Sprintf("%smanifests/%d", FormatCollectionPrefix(collectionID), shardID)
+	return fmt.Sprintf("%s%d", formatManifestPrefix(collectionID), shardID)
+}
+
+func formatManifestPrefix(collectionID uint64) string {
+	return FormatCollectionPrefix(collectionID) + "manifests/"
 }
 
 // ParseManifestKey returns the shard of a manifest's key.

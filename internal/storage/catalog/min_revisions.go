@@ -20,7 +20,7 @@ type MinRevisions struct {
 	Revisions map[uint64]uint64
 	// SchemaChangeCounts has the result of schema.CountChanges at each of those revisions, if it is known.
 	SchemaChangeCounts map[uint64]uint64
-	// ReadCopy returns a collection's record as of a schema change, or nil.
+	// ReadCopy returns a collection's record as of a schema change or a split, or nil.
 	ReadCopy func(ctx context.Context, collectionID uint64) (*seguepb.CollectionRecord, error)
 }
 
@@ -37,7 +37,7 @@ func (m *Mirror) checkMinRevision(ctx context.Context, at location, stored Recor
 	if damage != nil && damage.HasDiverged || !m.isOutdated(at, latest) {
 		if collection, isCollection := stored.(*seguepb.CollectionRecord); isCollection && damage != nil {
 			damage.LacksSchemaChanges = damage.HasDiverged &&
-				schema.CountChanges(collection.GetSchema()) > schema.CountChanges(getSchema(latest))
+				schema.CountChanges(collection) > schema.CountChanges(getCollectionRecord(latest))
 		}
 		return damage, nil
 	}
@@ -59,14 +59,14 @@ func (m *Mirror) checkMinRevision(ctx context.Context, at location, stored Recor
 	}
 	damage.HasOutdatedCopy = damage.Copy != nil && m.isOutdated(at, damage.Copy)
 	damage.LacksSchemaChanges = damage.HasOutdatedCopy &&
-		m.mayLackSchemaChanges(at.collectionID, getSchema(damage.Copy))
+		m.mayLackSchemaChanges(at.collectionID, getCollectionRecord(damage.Copy))
 	return damage, nil
 }
 
-// getSchema returns nil unless record is that of a collection.
-func getSchema(record Record) *seguepb.Schema {
+// getCollectionRecord returns nil unless record is that of a collection.
+func getCollectionRecord(record Record) *seguepb.CollectionRecord {
 	collection, _ := record.(*seguepb.CollectionRecord)
-	return collection.GetSchema()
+	return collection
 }
 
 // isOutdated accepts a nil record.
@@ -76,19 +76,19 @@ func (m *Mirror) isOutdated(at location, record Record) bool {
 		return minRevision > 0
 	}
 	return record.GetHeader().GetRevision() < minRevision ||
-		m.precedesPublishedEpoch(at.collectionID, getSchema(record))
+		m.precedesPublishedEpoch(at.collectionID, getCollectionRecord(record).GetSchema())
 }
 
 func (m *Mirror) precedesPublishedEpoch(collectionID uint64, collectionSchema *seguepb.Schema) bool {
 	return collectionID != 0 && collectionSchema.GetEpoch() < m.GetDirectory().GetSchemaEpochs()[collectionID]
 }
 
-// mayLackSchemaChanges reports whether rows can have fields or partitions that the schema of an outdated record lacks.
-func (m *Mirror) mayLackSchemaChanges(collectionID uint64, outdated *seguepb.Schema) bool {
+// mayLackSchemaChanges reports whether rows can have fields, partitions or shards that an outdated record lacks.
+func (m *Mirror) mayLackSchemaChanges(collectionID uint64, outdated *seguepb.CollectionRecord) bool {
 	minCount, isKnown := m.minRevisions.SchemaChangeCounts[collectionID]
-	// Of all changes, only the creation of a further partition leaves the epoch as it is.
-	return m.precedesPublishedEpoch(collectionID, outdated) || schema.CountChanges(outdated) < minCount ||
-		!isKnown && outdated.GetLastPartitionId() > 0
+	// The creation of a further partition leaves the epoch as it is. So does a split, which the manifests show.
+	return m.precedesPublishedEpoch(collectionID, outdated.GetSchema()) || schema.CountChanges(outdated) < minCount ||
+		!isKnown && outdated.GetSchema().GetLastPartitionId() > 0
 }
 
 // selectExternalCopy replaces damage.Copy with the result of MinRevisions.ReadCopy if that is later.
@@ -100,7 +100,7 @@ func (m *Mirror) selectExternalCopy(ctx context.Context, damage *Damage) error {
 		return nil
 	}
 	external, err := m.minRevisions.ReadCopy(ctx, collectionID)
-	if schema.CountChanges(external.GetSchema()) >= minCount && (damage.Copy == nil || isOlder(damage.Copy, external)) {
+	if schema.CountChanges(external) >= minCount && (damage.Copy == nil || isOlder(damage.Copy, external)) {
 		damage.Copy = external
 	}
 	return err
@@ -136,7 +136,7 @@ func (m *Mirror) GetMinRevision(collectionID uint64) uint64 {
 // GetMinRevision, so that the count is of no earlier revision.
 func (m *Mirror) GetMinSchemaChangeCount(collectionID uint64) (count uint64, isKnown bool) {
 	damage, record := m.getRecordDamage(locateCollection(collectionID)), m.GetCollection(collectionID)
-	if count = schema.CountChanges(record.GetSchema()); record != nil && (damage == nil || !damage.HasOutdatedCopy) {
+	if count = schema.CountChanges(record); record != nil && (damage == nil || !damage.HasOutdatedCopy) {
 		return count, true
 	}
 	minCount, isKnown := m.minRevisions.SchemaChangeCounts[collectionID]
