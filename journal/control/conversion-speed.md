@@ -65,3 +65,18 @@ After two decreases near one rate, the start rate stays below half of it.
 **Are the 12 decreases noise?** Perhaps not. A recording of 4 minutes of mean search latencies on a busy shared host, between 0.5 and 5 ms, was replayed as the simulation's noise. It caused only 3 decreases per run (4 before).
 A store at its capacity caused 11 (12 before), because that is the period of the controller's own cycle. With that recording, the run takes 134 s instead of 178.
 If the full-size run still lowers the budget every 14 s near one rate, and `budget_wait_ms` is most of `worker_ms`, then the harm is real, and more slots cannot help.
+
+## All changes together
+
+Three alternated pairs on a separate 32-core machine, with only these changes between the builds:
+`segue-dev bench --rows 1800000 --shards 4 --query-nodes 8 --search-rate 4000 --write-rate 10000 --warmup 2s --baseline 5s --tail 1s --recall-samples 4`, with segments of 32 MiB, a grace period of 1 s, and the store of 300 MiB/s.
+
+| | Before | After |
+| --- | --- | --- |
+| Conversion, s | 44.5, 48.9, 43.2 | 32.3, 26.9, 26.8 |
+| Search p99 in the conversion, ms | 6.5, 7.1, 6.7 | 6.2, 7.9, 6.6 |
+| Worst window, ms | 7.7, 8.7, 7.4 | 8.1, 9.2, 7.2 |
+| Write p99 of the whole run, ms | 268, 259, 254 | **290, 295, 304** |
+
+No search failed or was wrong. The third run before the changes was invalid, with a recall of 0.925 in 4 samples.
+The write p99 rose by 14%. Probably the run now spends most of its time near the store's capacity, where the earlier one was mostly still ascending; the controller's thresholds are the same. No longer run has checked that.
