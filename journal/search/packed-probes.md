@@ -58,6 +58,16 @@ A lower first guess would have every node score the groups of the selective filt
 
 ## Whole clusters
 
+Three alternated pairs on a separate 32-core machine, of 970b5d25 without and with this change and the shares: 3 million rows in 30 shards on 30 nodes, 2 proxies, 4,170 searches/s and 1,000 written rows/s, for 12 s each.
+Its codebook is small, so the gain is mostly that of the shares. `BenchmarkFanOut` gave no result there within the 100 s that it was allowed.
+
+| | Before | After |
+| --- | --- | --- |
+| Query nodes, CPU µs per search | 2,920, 2,830, 2,807 | 2,553, 2,499, 2,545 |
+| Proxies | 456, 429, 440 | 406, 394, 407 |
+| p99, ms | 46.5, 49.2, 25.0 | 21.3, 16.1, 23.2 |
+| Recall@10 | 0.993, 0.991, 0.992 | 0.990, 0.993, 0.993 |
+
 With 2 shards of 200,000 rows of 64 dimensions, a search sent 12.0 KB before and 5.4 KB after, through gRPC and REST alike. With 30 shards of 27,000 rows, whose codebook is small, it sent 14.4 and 12.5 KB.
 On that busy host, the CPU times of seven alternated periods overlapped in every case, also with 256 shards.
 
