@@ -48,6 +48,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Resident ranges](search/resident-ranges.md)
 - [Cold reads](search/cold-reads.md)
 - [The load of a restarted query node](search/restart-load.md)
+- [A first load on all cores](search/first-load.md)
 - [What a restart and a conversion add to a search](search/restart-cost.md)
 - [One effort instead of a second pass](search/search-effort.md)
 - [The search loop](search/search-loop.md)

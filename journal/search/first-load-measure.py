@@ -118,6 +118,14 @@ def send_long_searches() -> None:
         )
 
 
+def wait_for_traffic() -> bool:
+    while processes["bench"].poll() is None:
+        if " baseline " in (state / "bench.log").read_text():
+            return True
+        time.sleep(1)
+    return False
+
+
 def start_cluster() -> None:
     tool = options.bin_directory / "segue-dev"
     start_process(
@@ -140,15 +148,16 @@ def start_cluster() -> None:
     bench = f"{tool} bench --endpoint {get_address(0)} --seed 7 --timeout 2h --connections 2 --rows {options.rows} --shards 1"
     start_process("load", f"{bench} --load-part 1/1")
     processes["load"].wait()
-    start_process(
-        "bench",
-        f"{bench} --reuse-load --warmup 1s --baseline 2h --search-rate {options.search_rate} --write-rate 833",
-    )
-    while (
-        " baseline " not in (state / "bench.log").read_text()
-        and processes["bench"].poll() is None
-    ):
-        time.sleep(1)
+    # The first count can time out while the replicas still load the new rows.
+    for _ in range(5):
+        traffic = f"--search-rate {options.search_rate} --write-rate 833"
+        start_process(
+            "bench", f"{bench} --reuse-load --warmup 1s --baseline 2h {traffic}"
+        )
+        if wait_for_traffic():
+            break
+    else:
+        raise RuntimeError(f"the traffic has not started; see {state}/bench.log")
     conditions = {
         "latency_p50_ms": 15,
         "latency_p99_ms": 120,
