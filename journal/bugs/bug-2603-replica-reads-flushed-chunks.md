@@ -10,6 +10,8 @@
 
 A skip used to reset the check for replaced chunks, although the deletes of the chunks before it stay applied. The check now keeps the range before the skip.
 
-**Tests.** `TestReplicaSkipsTheChunksThatALaterManifestSupplies`, `TestTailKeepsAnOldChunkForTheRetentionAfterItsFlush`, `TestFenceIsFoundAmongTheChunksBeforeASkip`.
+The first version of the fix dropped a delivery's error that coincided with a skip. After a refusal for memory, the replica would then have stayed marked as full. That was found by reading, before any release.
+
+**Tests.** `TestSkipHidesNoErrorOfADelivery`, `TestReplicaSkipsTheChunksThatALaterManifestSupplies`, `TestTailKeepsAnOldChunkForTheRetentionAfterItsFlush`, `TestFenceIsFoundAmongTheChunksBeforeASkip`.
 
 **Cost.** An owner's tail has up to 5 s more of flushed chunks, within its existing limit. Each skip reopens the node's stream of that log.

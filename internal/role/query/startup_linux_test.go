@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format/segment/segmentv1"
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // assignWithBlockedCopies assigns a replica of one flushed and one unflushed row, whose resident copies wait for release.
@@ -120,5 +121,25 @@ func TestReplicaSkipsTheChunksThatALaterManifestSupplies(t *testing.T) {
 		f.requireRowCount(true, chunkCount+1)
 		require.Positive(f.t, readCount.Load())
 		require.Less(f.t, readCount.Load(), int64(chunkCount/2))
+	})
+}
+
+// A replica stays marked as full unless followLog sees errNoCapacity.
+func TestSkipHidesNoErrorOfADelivery(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.assignManifest(f.commitManifest(segmentv1.Codec{}))
+		running := f.getReplica()
+		held := &replica{shard: running.shard, follower: running.env.Log.NewFollower(running.selector)}
+		deliveryCount := 0
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		err := held.followUnflushedChunks(ctx, func(wal.Batch) error {
+			if deliveryCount++; deliveryCount > 1 {
+				return nil
+			}
+			(*held.skipChunks.Load())(errChunksFlushed)
+			return errNoCapacity
+		})
+		require.ErrorIs(f.t, err, errNoCapacity)
 	})
 }
