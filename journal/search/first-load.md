@@ -21,7 +21,7 @@ Those were 5 to 20% of the profiles with 4 million rows on the shared machine. T
 | Now, but with the earlier sorts of a field and of a list | 4.10, 5.03, 4.50 | 11.4, 14.2, 13.4 |
 | Now, but with one resident copy at a time | 3.93, 4.47, 4.53 | 9.2, 11.6, 11.2 |
 | Now, but with the earlier Hadamard kernel, and scalar loops around it | 2.87, 3.24, 3.48 | 10.1, 11.8, 12.9 |
-| Now, but with chained block checksums | 2.78, 3.32, 3.17 | 9.2, 12.1, 10.9 |
+| Now, but with chained block checksums, which were restored | 2.78, 3.32, 3.17 | 9.2, 12.1, 10.9 |
 | Now, and with `MADV_HUGEPAGE` on the heap | 2.64, 3.22, 3.18 | 9.4, 11.2, 11.2 |
 | No replica serves: 0.7.0 | 8.77, 9.36, 9.25 | 14.0, 15.4, 15.2 |
 | **No replica serves: now** | **2.12, 1.93, 2.05** | 5.4, 5.7, 5.3 |
@@ -56,6 +56,8 @@ after the 0.4 s of the join. With the measured CPU time, 5 busy cores would serv
 ## Not chosen
 
 - **`MADV_HUGEPAGE` on the heap** lets the goroutines fault huge pages in parallel. It gained nothing above, and the flag cannot be cleared, so a later allocation of a search could wait for the kernel's compaction. It is [a patch](first-load-huge-pages.patch).
+- **Independent checksums of the 256-byte blocks**, combined by a table, were meant to overlap in the processor. That guess was wrong: the runs above show no gain, and `BenchmarkBlockChecksums` gave 4.1 to 4.8 GB/s against 4.9 to 5.9 on the shared machine.
+  The other rows of the table had [that change](first-load-block-checksums.patch).
 - **Always serving once indexed** would gain 0.9 s, but the rest would then run beside reads on half of the cores, and the peer's permit waits for it anyway.
 - **Storing the derived structures in the cache** was not built. Each flush would outdate them, and the first restart of an upgrade would find none.
 
