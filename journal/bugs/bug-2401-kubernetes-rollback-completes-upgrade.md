@@ -18,5 +18,5 @@ The message now warns of that, and names `upgrade run`, which applies the rolled
 Without `helm rollback`, the same state passed the check, and the rollback continued the upgrade.
 
 **Its fix, in 0.8.0.** Kubernetes cannot tell those states apart, so within a generation the rollback reads `helm history`. Its last entry must lead, through any further rollbacks, to a revision before the latest upgrade.
-The template that a StatefulSet had just before a reused one then counts as later, whenever it was created. The creation times of pods would need no Helm, but an eviction changes them.
-A return by `helm upgrade` within a generation is now refused, since it equals a halted upgrade; `upgrade run` applies it. `TestKubernetesRollbackFollowsHelmWhenAValueHasReturned` has ten histories.
+The template of that upgrade then counts as later, whenever it was created ([BUG-3205](bug-3205-rollback-of-repeated-helm-upgrade.md)). The creation times of pods would need no Helm, but an eviction changes them.
+A return by `helm upgrade` within a generation is now refused, since it equals a halted upgrade; `upgrade run` applies it. `TestKubernetesRollbackFollowsHelmWhenAValueHasReturned` has the histories.

@@ -59,6 +59,10 @@ type kubernetesObject struct {
 	Kind string
 	// Revision orders the ControllerRevisions of a StatefulSet by their last use as its template.
 	Revision int
+	// Data is the template of a ControllerRevision.
+	Data struct {
+		Spec struct{ Template podSettings }
+	}
 	Metadata struct {
 		Name, Namespace, UID, DeletionTimestamp string
 		CreationTimestamp                       time.Time

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (p *KubernetesPlatform) checkTemplatesRolledBack(ctx context.Context) error
 	if err != nil {
 		return err
 	}
-	problem := p.findRollbackProblem(list.Items, false)
+	problem := p.findRollbackProblem(list.Items, nil)
 	if !p.hasLaterGeneration() {
 		// Within a generation, an upgrade to earlier values looks like a rollback to Kubernetes.
 		history, err := p.readHelmHistory(ctx)
@@ -32,8 +33,13 @@ func (p *KubernetesPlatform) checkTemplatesRolledBack(ctx context.Context) error
 		}
 		if historyProblem := findHistoryProblem(history); historyProblem != "" {
 			problem = cmp.Or(problem, historyProblem)
+		} else if reverted, err := p.readRevertedTemplates(ctx, history); err != nil {
+			return err
+		} else if len(reverted) == 0 {
+			return fmt.Errorf("the rollback is %w: the release still has the pod templates of its latest upgrade. Run "+
+				"`helm rollback %s REVISION` with an earlier revision of `helm history`", admin.ErrRefused, p.config.Release)
 		} else {
-			problem = p.findRollbackProblem(list.Items, true)
+			problem = p.findRollbackProblem(list.Items, reverted)
 		}
 	}
 	if problem != "" {
@@ -50,9 +56,9 @@ func (p *KubernetesPlatform) hasLaterGeneration() bool {
 	})
 }
 
-// findReplacedRevision returns the name of the template that set had before its current one, if the current one has
-// been reused. It returns "" otherwise.
-func findReplacedRevision(set kubernetesObject, revisions []kubernetesObject) string {
+// findReplacedRevision returns the name of the template that set had before its current one, if that is its entry in
+// reverted. It returns "" otherwise.
+func findReplacedRevision(set kubernetesObject, revisions []kubernetesObject, reverted map[string]podSettings) string {
 	revisions = slices.DeleteFunc(slices.Clone(revisions), func(revision kubernetesObject) bool {
 		return revision.getRole() != set.getRole()
 	})
@@ -60,17 +66,17 @@ func findReplacedRevision(set kubernetesObject, revisions []kubernetesObject) st
 		revisions,
 		func(left, right kubernetesObject) int { return cmp.Compare(right.Revision, left.Revision) },
 	)
-	// Without a reuse, the numbers have no gap.
-	if len(revisions) < 2 || revisions[0].Revision <= len(revisions) {
+	settings, isReverted := reverted[set.getRole()]
+	if len(revisions) < 2 || !isReverted || !reflect.DeepEqual(revisions[1].Data.Spec.Template, settings) {
 		return ""
 	}
 	return revisions[1].Metadata.Name
 }
 
 // findRollbackProblem orders templates by generation, and then by the creation of their ControllerRevisions. A
-// StatefulSet that returns to an earlier template reuses its ControllerRevision, and changes only its number. So if
-// isHelmRollback is set, the template that the rollback has replaced is the later one, whenever it was created.
-func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, isHelmRollback bool) string {
+// StatefulSet that returns to an earlier template reuses its ControllerRevision, and changes only its number. So a
+// template in reverted, the result of readRevertedTemplates, is the later one, whenever it was created.
+func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, reverted map[string]podSettings) string {
 	creationTimes, latestTimesByRole := map[string]time.Time{}, map[string]time.Time{}
 	for _, revision := range revisions {
 		creationTime := revision.Metadata.CreationTimestamp
@@ -79,7 +85,7 @@ func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, i
 			latestTimesByRole[revision.getRole()] = creationTime
 		}
 	}
-	isRolledBack := isHelmRollback
+	isRolledBack := len(reverted) > 0
 	for _, set := range p.listStatefulSets() {
 		if !hasRole(p.generation, set.getRole()) {
 			// The role is that of the release which the templates replace.
@@ -93,7 +99,7 @@ func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, i
 			if pod.Kind != "Pod" || pod.getRole() != set.getRole() || revisionName == set.Status.UpdateRevision {
 				continue
 			}
-			isReplaced := isHelmRollback && revisionName == findReplacedRevision(set, revisions)
+			isReplaced := revisionName == findReplacedRevision(set, revisions, reverted)
 			isPodNewer := pod.getGeneration() > p.generation || pod.getGeneration() == p.generation &&
 				(isReplaced || isKnown && creationTimes[revisionName].After(templateTime))
 			if !isPodNewer {

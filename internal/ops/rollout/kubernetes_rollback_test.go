@@ -52,7 +52,7 @@ func TestKubernetesRollbackNeedsTemplatesThatAreOlderThanThePods(t *testing.T) {
 			for index := range test.revisionCount {
 				revisions = append(revisions, newObject("ControllerRevision", index))
 			}
-			problem := platform.findRollbackProblem(revisions, false)
+			problem := platform.findRollbackProblem(revisions, nil)
 			require.Equal(t, test.expectedProblem == "", problem == "", problem)
 			require.Contains(t, problem, test.expectedProblem)
 		})
@@ -69,12 +69,31 @@ func installMockProgram(t *testing.T, directory, name string, output any) {
 	)
 }
 
+func formatTemplate(value string) string {
+	return fmt.Sprintf(`{"spec": {"containers": [{"env": [{"name": "SEGUE_LOG_LEVEL", "value": %q}]}]}}`, value)
+}
+
+// installMockHelm is installMockProgram for history, and also prints the manifest of each revision with its value.
+func installMockHelm(t *testing.T, directory string, history []helmRevision, values []string) {
+	data, err := json.Marshal(history)
+	require.NoError(t, err)
+	script := "#!/bin/sh\ncase \"$*\" in\n"
+	for index, value := range values {
+		script += fmt.Sprintf(
+			"*--revision=%d) echo '---\nkind: StatefulSet\nmetadata: {labels: {%s: query}}\nspec: {template: %s}';;\n",
+			index+1, roleLabel, formatTemplate(value))
+	}
+	script += fmt.Sprintf("*) echo '%s';;\nesac\n", data)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "helm"), []byte(script), 0o700))
+}
+
 func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("PATH", directory)
 	newObject := func(kind, value string) (object kubernetesObject) {
 		object.Kind, object.Metadata.Name, object.Status.UpdateRevision = kind, value, value
 		object.Metadata.Labels = map[string]string{roleLabel: "query", generationLabel: "3", revisionLabel: value}
+		require.NoError(t, json.Unmarshal([]byte(formatTemplate(value)), &object.Data.Spec.Template))
 		return object
 	}
 	for _, test := range []struct {
@@ -93,6 +112,11 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 		{[]any{"info", "warn", 1, 2}, []string{"info", "warn"}, false},
 		{[]any{"info", "warn", "error", 2}, []string{"info", "warn"}, false},
 		{[]any{"info", "warn", "warn", 2}, []string{"info", "warn"}, false},
+		{[]any{"info", "warn", "warn", 2}, []string{"warn", "warn"}, false},
+		{[]any{"info", "warn", "warn", 2, 1}, []string{"info", "warn"}, true},
+		{[]any{"info", "warn", "warn", 1, 2}, []string{"info", "warn"}, false},
+		{[]any{"info", "error", 1, "warn", "warn", 4}, []string{"info", "warn"}, false},
+		{[]any{"info", "warn", "error", 1, 2}, []string{"info", "warn"}, false},
 	} {
 		var history []helmRevision
 		var values []string
@@ -115,7 +139,7 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 			}
 			history, values = append(history, entry), append(values, value)
 		}
-		installMockProgram(t, directory, "helm", history)
+		installMockHelm(t, directory, history, values)
 		installMockProgram(t, directory, "kubectl", map[string]any{"items": revisions})
 		platform := &KubernetesPlatform{generation: 3, objects: []kubernetesObject{
 			newObject("StatefulSet", values[len(values)-1]),
