@@ -20,7 +20,7 @@ func CheckRename(ctx context.Context, source, target Scope) error {
 	if c.withPrivilege("ManageOwnership").isPermitted(someScope) {
 		return nil
 	}
-	for _, privilege := range slices.Concat(groups[GroupReadWrite], []Privilege{"CreateCollection", "DropCollection"}) {
+	for _, privilege := range slices.Concat(groups["CollectionAdmin"], []Privilege{"CreateCollection", "DropCollection"}) {
 		if holder := c.withPrivilege(privilege); holder.isPermitted(target) && !holder.isPermitted(source) {
 			return fmt.Errorf(
 				"%w, and would gain it by the new name %q",
