@@ -49,4 +49,5 @@ with Cluster("--proxies", 1, "--coordinators", 1) as cluster:
     with start_balancer(endpoint, refuse_third_upsert) as address:
         error = run_command([program, address], cluster.directory).splitlines()[-1]
     assert upsert_count >= 3, error
+    assert error == "<nil>" or "may be the resend of an equal write" in error, error
     report_result("3 upserts succeed", error, error != "<nil>")

@@ -24,4 +24,6 @@ with Cluster("--secure", "--proxies", 1, "--coordinators", 1) as cluster:
     admin.create_collection(name, 2, consistency_level="Strong")
     admin.insert(name, [{"id": 1, "vector": [1, 2]}])
     result = try_call(connect_client("partner:password").query, name, "id > 0")
-    report_result("permission denied", result, "permission denied" not in str(result))
+    is_denied = "permission denied" in str(result)
+    assert is_denied or [row["id"] for row in result] == [1], result
+    report_result("permission denied", result, not is_denied)
