@@ -139,8 +139,10 @@ type Expression struct {
 	Operator FilterOperator         `protobuf:"varint,1,opt,name=operator,proto3,enum=segue.FilterOperator" json:"operator,omitempty"`
 	Operands []*Expression          `protobuf:"bytes,2,rep,name=operands,proto3" json:"operands,omitempty"`
 	// For FIELD.
-	FieldId uint32      `protobuf:"varint,3,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
-	Path    []*PathStep `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
+	FieldId uint32 `protobuf:"varint,3,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
+	// For FIELD. In a condition on a JSON value, each key is instead the text of the constant floats[index], which has
+	// more digits than a double. Releases before 0.8.0 ignore those.
+	Path []*PathStep `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
 	// One value for LITERAL and LIKE; any number for IN, CONTAINS_ANY and CONTAINS_ALL.
 	Values        *ValueSet `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields

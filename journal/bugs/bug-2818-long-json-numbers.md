@@ -6,17 +6,26 @@
 
 **Cause.** A filter reads each JSON number that is no 64-bit integer as a double. Its constants travel as doubles too.
 
-**Open.** b4964319 compared every number of over 17 digits exactly, and was undone before any release. An independent tester (a model) of the fix found two bugs within 10 minutes, each worse than this one:
+**First attempt.** b4964319 compared every number of over 17 digits exactly, and was undone before any release. An independent tester (a model) of the fix found two bugs within 10 minutes, each worse than this one:
 
 - Java 17 prints many doubles with 18 digits, such as `1.7124249292419561E18`. Such a stored value no longer equalled the same double as a template: 8 of 40 rows matched. The design had assumed that no program prints more than 17.
 - An earlier proxy sends a long constant rounded, and the node compared that with the stored digits. In a rolling restart, a delete by `amount != 1234.567890123456789012` removed the row that it excludes.
 
-These were examined by reading:
+**Fix, in part.** The texts decide only a tie between a literal and a stored number that both have over 17 digits. A template and the constant of an earlier proxy have no text, so both bugs are absent.
+The condition carries the literal's text where earlier query nodes ignore it. It compiles to its rounded form, which the indexes narrow, and to a test of the ties. Values and indexes are as in 0.7.0.
 
-| Option | Why not yet |
+Two kinds of stored number do not count as long, because they are forms of a double: a 64-bit integer, and an integer whose further digits are zeros, as JavaScript and Go print one.
+A delete keeps the content hash of its rounded form, and has the texts in the hash of [BUG-3200](bug-3200-different-deletes-share-identity.md).
+
+**Cost.** A condition with a long literal parses each candidate row, also where an index alone would decide. A negated `==` or `in` with one uses no index.
+Two programs that print one double with different numbers of digits, both over 17, no longer find each other's values by a literal.
+
+**Open.** A number of at most 17 digits still equals each number with its nearest double. These were examined by reading:
+
+| Option | Why not |
 | --- | --- |
-| Compare the decimal text when the doubles tie | A writer that prints 17 digits stores 0.1 as `0.10000000000000001`, which `== 0.1` would no longer select. |
-| Compare the text only if both the constant and the stored number have over 17 digits | It avoids both bugs, and is left to try. |
+| Compare the decimal text whenever the doubles tie | A writer that prints 17 digits stores 0.1 as `0.10000000000000001`, which `== 0.1` would no longer select. |
 | Refuse such a constant | `== 0.1` would still select `0.10000000000000000001`. It also refuses programs whose values differ in earlier digits. |
 
-**Test.** `TestKnownBugJSONNumbersThatDifferAfter16DigitsAreEqual`.
+**Tests.** `TestOnlyTwoLongNumbersAreComparedByTheirTexts` compares 1,000 seeded filters with a model, with and without indexes. `TestRoundedFilterIsThatOfTheNearestDoubles` and `TestLongNumberIsRoundedBesideAPreviousRelease` cover earlier releases.
+`TestKnownBugJSONNumbersOf17DigitsWithOneNearestDoubleAreEqual` is an expected failure.

@@ -99,3 +99,21 @@ func TestFilterHashDistinguishesMarksAndSurvivesAnAddedField(t *testing.T) {
 	require.True(t, proto.Equal(first.sentFilter, resend.sentFilter))
 	require.Equal(t, first.filterHash, resend.filterHash)
 }
+
+func TestDeleteWithALongNumberHasTheIdentityOfItsRoundedForm(t *testing.T) {
+	source := makeSchema()
+	source.EnableDynamicField = true
+	_, backend := newTestServer(t, source)
+	selectRows := func(amount string) deleteSelection {
+		request := &milvuspb.DeleteRequest{Expr: "id > 1 and amount != " + amount}
+		expression, err := parseFilter(nil, backend.collection, request.GetExpr(), nil)
+		require.NoError(t, err)
+		selection, err := newDeleteSelection(t.Context(), backend.collection, request, expression)
+		require.NoError(t, err)
+		return selection
+	}
+	long, rounded := selectRows("0.10000000000000000001"), selectRows("0.1")
+	require.False(t, proto.Equal(rounded.filter, long.filter))
+	require.True(t, proto.Equal(rounded.filter, long.sentFilter))
+	require.NotEqual(t, rounded.filterHash, long.filterHash)
+}

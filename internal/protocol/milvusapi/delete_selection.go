@@ -20,9 +20,9 @@ type deleteSelection struct {
 	filter             *seguepb.Expression
 	hasPartitionFilter bool
 	// sentFilter lacks the partition's ID, and has the dynamic key of each name that has since become a field. It has
-	// the terms of the stored analyzers, as on a proxy of an earlier release.
+	// the terms of the stored analyzers and rounded numbers, as on a proxy of an earlier release.
 	sentFilter *seguepb.Expression
-	// filterHash covers sentFilter with the terms of the revised analyzers, which distinguish more filters.
+	// filterHash covers sentFilter with the revised terms and the long numbers, which distinguish more filters.
 	filterHash    uint64
 	partitionName string
 }
@@ -61,6 +61,7 @@ func newDeleteSelection(
 	if err == nil && slices.ContainsFunc(sentSchema.GetFields(), (*seguepb.Field).GetEnableMatch) {
 		selection.sentFilter, err = parseSentFilter(sentSchema, nil)
 	}
+	selection.sentFilter = filter.RoundLongNumbers(selection.sentFilter)
 	return selection, err
 }
 

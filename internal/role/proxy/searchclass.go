@@ -48,7 +48,10 @@ func hashFilterStructure(filter *seguepb.Expression) uint64 {
 	valueCount := len(values.GetIntegers()) + len(values.GetFloats()) + len(values.GetStrings())
 	hash := hashWords(uint64(filter.GetOperator()), uint64(filter.GetFieldId()), uint64(bits.Len(uint(valueCount))))
 	for _, step := range filter.GetPath() {
-		hash = hashWords(hash, xxhash.Sum64(step.GetKey()))
+		// The steps of a condition are the texts of its constants.
+		if len(filter.GetOperands()) == 0 {
+			hash = hashWords(hash, xxhash.Sum64(step.GetKey()))
+		}
 	}
 	for _, operand := range filter.GetOperands() {
 		hash = hashWords(hash, hashFilterStructure(operand))

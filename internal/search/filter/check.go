@@ -122,6 +122,11 @@ func (p *parser) buildNode(
 	return result
 }
 
+// buildValueTest returns a condition that compares subject, or its elements, with constants.
+func (p *parser) buildValueTest(operator seguepb.FilterOperator, subject operand, constants []value) operand {
+	return p.addLongNumbers(p.buildNode(operator, kindBoolean, encodeValues(constants...), subject), subject, constants...)
+}
+
 func (p *parser) buildField(name token) operand {
 	p.countTerm(name.offset)
 	reference := &seguepb.Expression{Operator: operatorField}
@@ -217,12 +222,7 @@ func (p *parser) buildEquality(operator token, left, right operand) operand {
 	case left.expression == nil:
 		result = makeConstant(right.offset, makeBoolean(equalValues(left.toValue(), right.toValue(), 0)))
 	case right.expression == nil:
-		result = p.buildNode(
-			operatorIn,
-			kindBoolean,
-			encodeValues(p.appendAlternatives(nil, left, right.toValue())...),
-			left,
-		)
+		result = p.buildValueTest(operatorIn, left, p.appendAlternatives(nil, left, right.toValue()))
 	default:
 		result = p.buildNode(operatorEqual, kindBoolean, nil, left, right)
 	}
@@ -248,18 +248,22 @@ func (p *parser) buildOrdering(operator token, left, right operand) operand {
 	if left.constant, right.constant = leftUpper, rightLower; isInclusive {
 		left.constant, right.constant = leftLower, rightUpper
 	}
-	switch {
-	case left.expression == nil && right.expression == nil:
+	if left.expression == nil && right.expression == nil {
 		order := compareValues(left.constant, right.constant)
 		return makeConstant(left.offset, makeBoolean(order < 0 || order == 0 && isInclusive))
-	case isInclusive:
-		return p.buildNode(operatorLessEqual, kindBoolean, nil, left, right)
 	}
-	return p.buildNode(operatorLess, kindBoolean, nil, left, right)
+	result := p.buildNode(operatorLess, kindBoolean, nil, left, right)
+	if isInclusive {
+		result.expression.Operator = operatorLessEqual
+	}
+	if left.expression == nil {
+		left, right = right, left
+	}
+	return p.addLongNumbers(result, left, right.constant)
 }
 
-// checkElements checks that list is a constant list whose elements have elementKind, and encodes it.
-func (p *parser) checkElements(operator string, subject operand, elementKind kind, list operand) *seguepb.ValueSet {
+// checkElements checks that list is a constant list whose elements have elementKind, and returns their alternatives.
+func (p *parser) checkElements(operator string, subject operand, elementKind kind, list operand) []value {
 	if list.expression != nil || list.kind != kindArray {
 		p.fail(list.offset, "%q needs a list of constants, found %s", operator, list.describe())
 	}
@@ -279,7 +283,7 @@ func (p *parser) checkElements(operator string, subject operand, elementKind kin
 		}
 		values = p.appendAlternatives(values, subject, element)
 	}
-	return encodeValues(values...)
+	return values
 }
 
 func (p *parser) buildMembership(operator token, subject, list operand) operand {
@@ -298,7 +302,7 @@ func (p *parser) buildMembership(operator token, subject, list operand) operand 
 	case len(list.elements) == 0:
 		result = makeConstant(subject.offset, makeBoolean(false))
 	default:
-		result = p.buildNode(operatorIn, kindBoolean, values, subject)
+		result = p.buildValueTest(operatorIn, subject, values)
 	}
 	if operator.text == "not" {
 		return p.buildNot(result)
@@ -328,7 +332,7 @@ func (p *parser) buildContainment(operator seguepb.FilterOperator, function stri
 			return lower != upper
 		})
 	}
-	result := p.buildNode(operator, kindBoolean, p.checkElements(function, subject, elementKind, argument), subject)
+	result := p.buildValueTest(operator, subject, p.checkElements(function, subject, elementKind, argument))
 	for _, element := range ambiguous {
 		p.countTerm(argument.offset)
 		values := encodeValues(p.appendAlternatives(nil, subject, element)...)

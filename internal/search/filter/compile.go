@@ -159,6 +159,9 @@ func (c *compiler) compilePredicate(expression *seguepb.Expression, negated bool
 	if !c.checkDepth(depth) {
 		return disjunction{}
 	}
+	if len(expression.GetPath()) > 0 {
+		return c.compileLongNumbers(expression, negated, depth)
+	}
 	switch operator := expression.GetOperator(); operator {
 	case operatorLiteral:
 		if (c.decodeLiteral(expression) == makeBoolean(true)) != negated {

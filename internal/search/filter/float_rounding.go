@@ -17,14 +17,23 @@ import (
 // maxAlternativeCount bounds the Float arrays that one constant stands for.
 const maxAlternativeCount = 256
 
-// makeFloatLiteral keeps the text of a literal that may be a midpoint, whose mantissa has at most 25 bits, if a writer
-// can have sent that text.
+// makeFloatLiteral keeps the text of a literal that may be a midpoint or a long number.
 func makeFloatLiteral(float float64, text string) value {
 	literal := makeFloat(float)
-	if bits.TrailingZeros64(math.Float64bits(float)) >= 28 && float64(float32(float)) != float && gjson.Valid(text) {
-		literal.text = text
+	if literal.text = text; len(text) <= maxDoubleDigitCount {
+		literal.text = literal.getMidpointText()
 	}
 	return literal
+}
+
+// getMidpointText returns the text of a literal that may be a midpoint, whose mantissa has at most 25 bits, if a writer
+// can have sent that text. It returns "" otherwise.
+func (v value) getMidpointText() string {
+	float := v.toFloat()
+	if bits.TrailingZeros64(math.Float64bits(float)) >= 28 && float64(float32(float)) != float && gjson.Valid(v.text) {
+		return v.text
+	}
+	return ""
 }
 
 // roundToFloat32 returns the values that a Float field can hold for a number. Any other value is returned twice.
@@ -40,7 +49,7 @@ func (v value) roundToFloat32() (lower, upper value) {
 	case formUnsigned:
 		direct = float64(float32(uint64(v.bits)))
 	default:
-		direct, _ = strconv.ParseFloat(cmp.Or(v.text, strconv.FormatFloat(float, 'e', -1, 64)), 32)
+		direct, _ = strconv.ParseFloat(cmp.Or(v.getMidpointText(), strconv.FormatFloat(float, 'e', -1, 64)), 32)
 	}
 	indirect := float64(float32(float))
 	return makeFloat(min(direct, indirect)), makeFloat(max(direct, indirect))

@@ -156,6 +156,12 @@ func convertJSON(result *gjson.Result, form numberForm) value {
 
 // extractJSON returns the value at path in document, or null.
 func extractJSON(document string, path []*seguepb.PathStep, form numberForm) value {
+	found := findJSON(document, path)
+	return convertJSON(&found, form)
+}
+
+// findJSON is extractJSON without the conversion.
+func findJSON(document string, path []*seguepb.PathStep) gjson.Result {
 	current := gjson.Parse(document)
 	for _, step := range path {
 		switch byKey := step.GetKey() != nil; {
@@ -164,10 +170,10 @@ func extractJSON(document string, path []*seguepb.PathStep, form numberForm) val
 		case !byKey && current.IsArray():
 			current = findElement(&current, step.GetIndex())
 		default:
-			return value{}
+			return gjson.Result{}
 		}
 	}
-	return convertJSON(&current, form)
+	return current
 }
 
 // findMember returns the last value of a key, as the parsers of clients do. A write cannot repeat a key, but a
@@ -209,7 +215,7 @@ func makeArray(elements []value) value {
 			text = strconv.AppendBool(text, element.bits != 0)
 		case element.kind == kindString:
 			text = jsonvalue.AppendString(text, element.text)
-		case element.text != "":
+		case element.kind != kindNumber && element.text != "" || element.getMidpointText() != "":
 			text = append(text, element.text...)
 		case element.form == formUnsigned:
 			text = strconv.AppendUint(text, uint64(element.bits), 10)
