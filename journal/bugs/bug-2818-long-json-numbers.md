@@ -8,7 +8,7 @@
 
 **First attempt.** b4964319 compared every number of over 17 digits exactly, and was undone before any release. An independent tester (a model) of the fix found two bugs within 10 minutes, each worse than this one:
 
-- Java 17 prints many doubles with 18 digits, such as `1.7124249292419561E18`. Such a stored value no longer equalled the same double as a template: 8 of 40 rows matched. The design had assumed that no program prints more than 17.
+- Java 17 prints many doubles from 1e17 on with 18 digits. Such a stored value no longer equalled the same double as a template: 8 of 40 rows matched. The design had assumed that no program prints more than 17.
 - An earlier proxy sends a long constant rounded, and the node compared that with the stored digits. In a rolling restart, a delete by `amount != 1234.567890123456789012` removed the row that it excludes.
 
 **Fix, in part.** The texts decide only a tie between a literal and a stored number that both have over 17 digits. A template and the constant of an earlier proxy have no text, so both bugs are absent.

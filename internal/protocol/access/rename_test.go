@@ -32,15 +32,16 @@ func TestRenameGivesItsCallerNoPrivilege(t *testing.T) {
 }
 
 func TestRenameIntoAnotherDatabaseIsCheckedForEachPrivilegeOnACollection(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.setGrant("RenameCollection", AllCollections, true))
 	for _, privilege := range splitPrivileges(
 		"Query Search Insert Upsert Delete Release DropPartition CreateAlias DropAlias CreateCollection DropCollection",
 	) {
-		f := newFixture(t)
-		require.NoError(t, f.setGrant("RenameCollection", AllCollections, true))
 		require.NoError(t, f.setGrant(string(privilege), AllCollections, true))
 		ctx, err := f.far.Authorize(t.Context(), security.EncodeToken(login), "RenameCollection")
 		require.NoError(t, err)
 		err = CheckRename(ctx, Scope{Database: "hr", Collection: "salaries"}, Scope{Collection: "salaries"})
 		require.ErrorContains(t, err, "lacks the privilege "+string(privilege))
+		require.NoError(t, f.setGrant(string(privilege), AllCollections, false))
 	}
 }

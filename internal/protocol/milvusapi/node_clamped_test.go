@@ -22,7 +22,10 @@ func makeClampedTemplates(limit int64) map[string]*schemapb.TemplateValue {
 func TestNodeDeleteWithANumberThatMayBeClampedIsRefused(t *testing.T) {
 	server := NewServer(newKeyBackend(t))
 	for _, limit := range []int64{math.MinInt64, math.MaxInt64} {
-		request := &milvuspb.DeleteRequest{CollectionName: testCollectionName, ExprTemplateValues: makeClampedTemplates(limit)}
+		request := &milvuspb.DeleteRequest{
+			CollectionName:     testCollectionName,
+			ExprTemplateValues: makeClampedTemplates(limit),
+		}
 		for _, request.Expr = range []string{"stock < {bound} and cost > 1.5", "stock in {list} or cost > 1e21"} {
 			_, err := server.Delete(newNodeContext(t), request)
 			require.NoError(t, err, request.GetExpr())
@@ -40,7 +43,9 @@ func TestNodeDeleteWithANumberThatMayBeClampedIsRefused(t *testing.T) {
 
 func TestKnownBugNodeQueryWithAClampedNumberIsRefused(t *testing.T) {
 	_, err := NewServer(newKeyBackend(t)).Query(newNodeContext(t), &milvuspb.QueryRequest{
-		CollectionName: testCollectionName, Expr: "cost > {bound}", ExprTemplateValues: makeClampedTemplates(math.MaxInt64),
+		CollectionName:     testCollectionName,
+		Expr:               "cost > {bound}",
+		ExprTemplateValues: makeClampedTemplates(math.MaxInt64),
 	})
 	var violation error
 	if err == nil {

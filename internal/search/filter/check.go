@@ -124,7 +124,10 @@ func (p *parser) buildNode(
 
 // buildValueTest returns a condition that compares subject, or its elements, with constants.
 func (p *parser) buildValueTest(operator seguepb.FilterOperator, subject operand, constants []value) operand {
-	return p.addLongNumbers(p.buildNode(operator, kindBoolean, encodeValues(constants...), subject), subject, constants...)
+	return p.addLongNumbers(
+		p.buildNode(operator, kindBoolean, encodeValues(constants...), subject),
+		subject,
+		constants...)
 }
 
 func (p *parser) buildField(name token) operand {

@@ -15,17 +15,16 @@ import (
 	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-// Each of longTexts has the nearest float64 of one of shortTexts. Java 17 prints 1.7124249292419561E18, and JavaScript
-// prints 123456789012345680000.
+// Each of longTexts has the nearest float64 of one of shortTexts.
 var (
 	longTexts = []string{
 		"0.10000000000000000001", "0.10000000000000000002", "1.00000000000000000010E-1", "0.09999999999999999999",
 		"-0.10000000000000000001", "-0.10000000000000000002", "1.000000000000000000", "1.000000000000000001",
-		"0.999999999999999999999", "1.7124249292419561E18", "1712424929241956096.5", "1.23456789012345678E20",
+		"0.999999999999999999999", "1.71242492924195616E18", "1712424929241956096.5", "1.23456789012345678E20",
 		"1.00000000000000000001e-400", "-1.00000000000000000001e-400", "1.00000005960464477539062500001",
 	}
 	shortTexts = []string{
-		"0.1", "0.10000000000000001", "-0.1", "1", "1.0", "0", "0.5", "1.712424929241956e18", "1.2345678901234568e20",
+		"0.1", "0.10000000000000001", "-0.1", "1", "1.0", "0", "0.5", "1.7124249292419561E18", "1.2345678901234568e20",
 		"1.0000000596046448",
 	}
 	// A stored integer is long only beyond 64 bits, and without its trailing zeros.
@@ -78,7 +77,9 @@ func generateLongNumberCondition(random *rand.Rand, depth int) (string, func(lon
 			func(row longNumberRow) int { return convertTruth(row.list != nil, countEqual(row.list...) > 0) }
 	case 2:
 		return "json_contains_all(list, " + list + ")",
-			func(row longNumberRow) int { return convertTruth(row.list != nil, countEqual(row.list...) == len(constants)) }
+			func(row longNumberRow) int {
+				return convertTruth(row.list != nil, countEqual(row.list...) == len(constants))
+			}
 	case 3, 4, 5:
 		operator, sign := pickOne(random, "==", "!=", "<", "<=", ">", ">="), pickOne(random, 1, -1)
 		text := map[int]string{1: "a " + operator + " " + constants[0], -1: constants[0] + " " + operator + " a"}[sign]
@@ -111,7 +112,13 @@ func TestOnlyTwoLongNumbersAreComparedByTheirTexts(t *testing.T) {
 			row.list[index] = pickOne(random, texts...)
 		}
 		document := fmt.Sprintf(`{"a":%s,"list":[%s]}`, row.a, strings.Join(append(row.list, `"x"`), ","))
-		rows, modelRows = append(rows, testRow{"id": len(rows), "$meta": json.RawMessage(document)}), append(modelRows, row)
+		rows, modelRows = append(
+			rows,
+			testRow{"id": len(rows), "$meta": json.RawMessage(document)},
+		), append(
+			modelRows,
+			row,
+		)
 	}
 	plain, indexed := makeTable(t, rows), makeTable(t, rows)
 	for range 1000 {
