@@ -6,23 +6,26 @@ import (
 )
 
 // OutdatedProxiesValue names the etcd value that lists the proxies which do not reach the leader, and know no replica
-// of some shard. It has their incarnations in decimal, separated by spaces.
+// of some shard. It has that leader's epoch and then their incarnations, in decimal and separated by spaces.
 const OutdatedProxiesValue = "outdated-proxies"
 
 // EncodeIncarnations returns the content of OutdatedProxiesValue.
-func EncodeIncarnations(incarnations []uint64) (data []byte) {
+func EncodeIncarnations(epoch uint64, incarnations []uint64) (data []byte) {
+	data = append(strconv.AppendUint(data, epoch, 10), ' ')
 	for _, incarnation := range incarnations {
 		data = append(strconv.AppendUint(data, incarnation, 10), ' ')
 	}
 	return data
 }
 
-// DecodeIncarnations omits invalid entries.
-func DecodeIncarnations(data []byte) (incarnations []uint64) {
+// DecodeIncarnations omits invalid entries. epoch is 0 for an absent value.
+func DecodeIncarnations(data []byte) (epoch uint64, incarnations []uint64) {
 	for text := range strings.FieldsSeq(string(data)) {
-		if incarnation, err := strconv.ParseUint(text, 10, 64); err == nil {
-			incarnations = append(incarnations, incarnation)
+		if number, err := strconv.ParseUint(text, 10, 64); err == nil && epoch == 0 {
+			epoch = number
+		} else if err == nil {
+			incarnations = append(incarnations, number)
 		}
 	}
-	return incarnations
+	return epoch, incarnations
 }

@@ -29,7 +29,9 @@ func (t *term) publishOutdatedProxies() {
 			if err != nil {
 				continue
 			}
-			routings, stored, isStoredKnown = proxyRoutings{}, node.DecodeIncarnations(data), true
+			_, stored = node.DecodeIncarnations(data)
+			// An inherited list is stored again with this epoch.
+			routings, isStoredKnown = proxyRoutings{}, len(stored) == 0
 			for _, incarnation := range stored {
 				routings[incarnation] = nil
 			}
@@ -39,7 +41,11 @@ func (t *term) publishOutdatedProxies() {
 			routings,
 		); !isStoredKnown ||
 			!slices.Equal(outdated, stored) {
-			err := t.registry.PutValue(t.ctx, node.OutdatedProxiesValue, node.EncodeIncarnations(outdated))
+			err := t.registry.PutValue(
+				t.ctx,
+				node.OutdatedProxiesValue,
+				node.EncodeIncarnations(t.mirror.Epoch(), outdated),
+			)
 			stored, isStoredKnown = outdated, err == nil
 		}
 	}

@@ -17,13 +17,19 @@ func TestLeaderListsADisconnectedProxyOnceItKnowsNoReplicaOfAShard(t *testing.T)
 		requireListed := func(ids ...string) {
 			c.Helper()
 			time.Sleep(15 * time.Second)
+			var epoch uint64
 			c.runLocked(func() {
 				var expected []uint64
 				for _, id := range ids {
 					expected = append(expected, c.nodes[id].registration.GetIncarnation())
 				}
-				require.Equal(c, expected, node.DecodeIncarnations(c.values[node.OutdatedProxiesValue]))
+				var listed []uint64
+				epoch, listed = node.DecodeIncarnations(c.values[node.OutdatedProxiesValue])
+				require.Equal(c, expected, listed)
 			})
+			if len(ids) > 0 {
+				require.Equal(c, c.getTerm().mirror.Epoch(), epoch)
+			}
 		}
 		requireListed()
 		setPaused("proxy-1", true)

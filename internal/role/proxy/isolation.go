@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 )
@@ -27,19 +28,28 @@ func (c *component) isIsolated() bool {
 type routeValidity struct {
 	node.Freshness
 	isListed atomic.Bool
+	// leaderEpoch is that of the last directive.
+	leaderEpoch atomic.Uint64
+}
+
+func (v *routeValidity) observeLeader(directive *seguepb.NodeDirective) {
+	v.leaderEpoch.Store(directive.GetEpoch())
+	v.ObserveDirective(directive)
 }
 
 func (v *routeValidity) isOutdated() bool { return v.isListed.Load() && !v.IsFresh() }
 
-// pollListing returns when ctx ends. A failed read changes nothing.
+// pollListing returns when ctx ends. A failed read changes nothing, nor does a new etcd without the value. A list
+// from before the last directive's epoch is ignored, since a leader before 0.8.0 does not clear it.
 func (v *routeValidity) pollListing(
 	ctx context.Context, incarnation uint64, getValue func(ctx context.Context, name string) ([]byte, error),
 ) {
 	for syncutil.Sleep(ctx, listingPollInterval) {
 		if v.IsFresh() {
 			v.isListed.Store(false)
-		} else if data, err := getValue(ctx, node.OutdatedProxiesValue); err == nil {
-			v.isListed.Store(slices.Contains(node.DecodeIncarnations(data), incarnation))
+		} else if data, err := getValue(ctx, node.OutdatedProxiesValue); err == nil && len(data) > 0 {
+			epoch, incarnations := node.DecodeIncarnations(data)
+			v.isListed.Store(epoch >= v.leaderEpoch.Load() && slices.Contains(incarnations, incarnation))
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestProxyWithoutALeaderIsOutdatedOnlyWhileEtcdListsIt(t *testing.T) {
 		var validity routeValidity
 		var listedIncarnation atomic.Uint64
 		go validity.pollListing(t.Context(), 7, func(context.Context, string) ([]byte, error) {
-			return node.EncodeIncarnations([]uint64{1, listedIncarnation.Load()}), nil
+			return node.EncodeIncarnations(1, []uint64{1, listedIncarnation.Load()}), nil
 		})
 		for _, incarnation := range []uint64{8, 7, 8, 7} {
 			listedIncarnation.Store(incarnation)
@@ -46,5 +46,29 @@ func TestProxyWithoutALeaderIsOutdatedOnlyWhileEtcdListsIt(t *testing.T) {
 		}
 		validity.ObserveDirective(&seguepb.NodeDirective{})
 		require.False(t, validity.isOutdated())
+	})
+}
+
+func TestListingSurvivesAnEmptyEtcdAndEndsWithALaterLeader(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		var validity routeValidity
+		var stored atomic.Pointer[[]byte]
+		stored.Store(new([]byte))
+		go validity.pollListing(
+			t.Context(),
+			7,
+			func(context.Context, string) ([]byte, error) { return *stored.Load(), nil },
+		)
+		isOutdatedWith := func(data []byte) bool {
+			stored.Store(&data)
+			time.Sleep(time.Minute)
+			return validity.isOutdated()
+		}
+		require.True(t, isOutdatedWith(node.EncodeIncarnations(1, []uint64{7})))
+		require.True(t, isOutdatedWith(nil))
+		validity.observeLeader(&seguepb.NodeDirective{Epoch: 2})
+		require.False(t, isOutdatedWith(node.EncodeIncarnations(1, []uint64{7})))
+		require.True(t, isOutdatedWith(node.EncodeIncarnations(2, []uint64{7})))
+		require.False(t, isOutdatedWith(node.EncodeIncarnations(2, nil)))
 	})
 }
