@@ -63,7 +63,7 @@ func PlanReplicas(nodes []Node, shards []Shard, current Replicas, rebalance bool
 	for _, shard := range planner.shards {
 		if !shard.Superseded {
 			planner.replaceUnusableReplica(shard)
-			dropTemporaryReplicas(shard)
+			dropTemporaryReplica(shard)
 		}
 	}
 	for _, shard := range planner.shards {
@@ -209,6 +209,11 @@ func (p *replicaPlanner) addMissingReplicas() {
 	for _, shard := range incomplete {
 		p.addPacedReplicas(shard)
 	}
+	for _, shard := range p.shards {
+		if shard.Parent != nil && p.shardsByKey[*shard.Parent] != nil {
+			inheritParentHolders(shard, p.shardsByKey[*shard.Parent])
+		}
+	}
 }
 
 // evacuateSingleReplicas adds a temporary second replica of each shard whose only node waits for a permit.
@@ -310,7 +315,8 @@ func (s *shardPlan) isMovable() bool {
 	return !s.Superseded && s.Parent == nil && len(s.holders) == s.ReplicaCount
 }
 
-func dropTemporaryReplicas(shard *shardPlan) {
+// dropTemporaryReplica drops one of them once the permanent holders serve. See ViewSet.
+func dropTemporaryReplica(shard *shardPlan) {
 	if len(shard.holders) <= shard.ReplicaCount {
 		return
 	}
@@ -322,8 +328,11 @@ func dropTemporaryReplicas(shard *shardPlan) {
 		complete = complete && node.IsAvailable() && !node.DrainRequested && !node.IsLastResort &&
 			node.Serving[shard.Key]
 	}
-	if complete && !shard.needsTemporaryView() {
-		shard.holders = shard.getPermanentHolders()
+	if !complete {
+		return
+	}
+	if dropped := shard.findDroppableHolder(); dropped != nil {
+		shard.holders = slices.DeleteFunc(shard.holders, func(holder *queryNode) bool { return holder == dropped })
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 
 // ViewSet is the views of the running search iterators on one replica. Once its rows have changed, a view cannot be built
 // again, so no planned operation removes the last copy.
+//
+// Invariant: one plan removes at most one serving replica of a shard with views. The views that are not needed have a
+// second copy, which can be on any other replica.
 type ViewSet struct {
 	// IDs is equal on replicas that have the same view.
 	IDs []uint64
@@ -14,35 +17,66 @@ type ViewSet struct {
 	NeededCount int
 	// HasUnlistedView is set if IDs lacks a view that must stay.
 	HasUnlistedView bool
+	// IsOutdated is set until the replica has reported the views that began under an earlier routing.
+	IsOutdated bool
 }
 
 // hasLastView reports whether the replica of key on n has a needed view that none of others has.
 func (n *Node) hasLastView(key ShardKey, others []*Node) bool {
 	own := n.Views[key]
-	return own.HasUnlistedView || slices.ContainsFunc(own.IDs[:own.NeededCount], func(id uint64) bool {
-		return !slices.ContainsFunc(others, func(other *Node) bool {
-			return other != n && slices.Contains(other.Views[key].IDs, id)
+	return own.IsOutdated || own.HasUnlistedView ||
+		slices.ContainsFunc(own.IDs[:own.NeededCount], func(id uint64) bool {
+			return !slices.ContainsFunc(others, func(other *Node) bool {
+				return other != n && slices.Contains(other.Views[key].IDs, id)
+			})
 		})
-	})
 }
 
 // findViewBlocker names a shard whose search iterator would expire if node stopped, or returns "".
 func (p *drainPlanner) findViewBlocker(node *Node) string {
 	for _, margin := range p.marginsByNode[node.ID] {
-		if node.hasLastView(margin.key, margin.servingNodes) {
+		own := node.Views[margin.key]
+		if own.IsOutdated {
+			return "it has yet to report its running search iterators"
+		}
+		if margin.hasGrant && len(own.IDs) > 0 || node.hasLastView(margin.key, margin.servingNodes) {
 			return fmt.Sprintf("a running search iterator needs its replica of %s, for at most 10 minutes", margin.key)
 		}
 	}
 	return ""
 }
 
-// needsTemporaryView reports whether a temporary holder has a needed view that no permanent one has.
-func (s *shardPlan) needsTemporaryView() bool {
-	var permanent []*Node
-	for _, holder := range s.getPermanentHolders() {
-		permanent = append(permanent, holder.Node)
+// inheritParentHolders makes each node that can have views of parent a holder of its child shard. A node keeps a view only
+// while it has a replica of its rows.
+func inheritParentHolders(shard, parent *shardPlan) {
+	for _, node := range parent.holders {
+		if (node.Serving[parent.Key] || len(node.Views[parent.Key].IDs) > 0) && !node.Faulty && shard.canLoadOn(node) {
+			appendHolder(shard, node)
+		}
 	}
-	return slices.ContainsFunc(s.holders[len(permanent):], func(holder *queryNode) bool {
-		return holder.IsAvailable() && holder.Serving[s.Key] && holder.hasLastView(s.Key, permanent)
-	})
+}
+
+// findDroppableHolder returns a temporary holder without the last copy of a needed view, or nil. One that does not serve
+// comes first, because the others may still count on it as a peer.
+func (s *shardPlan) findDroppableHolder() *queryNode {
+	var serving []*Node
+	for _, holder := range s.holders {
+		if holder.IsAvailable() && holder.Serving[s.Key] {
+			serving = append(serving, holder.Node)
+		}
+	}
+	var droppable *queryNode
+	for _, holder := range s.holders[s.ReplicaCount:] {
+		switch {
+		case !holder.IsAvailable() || holder.Failed[s.Key]:
+			return holder
+		case holder.hasLastView(s.Key, serving):
+		case s.Parent != nil && (holder.Serving[*s.Parent] || len(holder.Views[*s.Parent].IDs) > 0):
+		case !holder.Serving[s.Key]:
+			return holder
+		default:
+			droppable = holder
+		}
+	}
+	return droppable
 }

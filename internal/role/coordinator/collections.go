@@ -220,12 +220,14 @@ func (s *scheduler) finishSplitsLocked(now time.Time) (released []*shardState) {
 		for _, parent := range collection.parents {
 			requiredCount := s.countServingLocked(parent.key)
 			loadDuration := time.Duration(parent.sizeBytes/minLoadBytesPerSecond) * time.Second
-			if now.Sub(parent.supersededTime) > splitSwitchTimeout+loadDuration {
+			isOverdue := now.Sub(parent.supersededTime) > splitSwitchTimeout+loadDuration
+			if isOverdue {
 				requiredCount = min(requiredCount, 1)
 			}
 			if slices.ContainsFunc(collection.shards, func(child *shardState) bool {
 				return collection.findParent(child) == parent &&
-					s.countServingLocked(child.key) < min(requiredCount, s.getReplicaCount(collection))
+					(s.countServingLocked(child.key) < min(requiredCount, s.getReplicaCount(collection)) ||
+						!isOverdue && s.hasLoadingViewHolderLocked(parent.key, child.key))
 			}) {
 				remaining = append(remaining, parent)
 			} else {
