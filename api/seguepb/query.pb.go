@@ -654,8 +654,12 @@ type IterationView struct {
 	ExpiryBoundUnixMs *int64 `protobuf:"varint,6,opt,name=expiry_bound_unix_ms,json=expiryBoundUnixMs,proto3,oneof" json:"expiry_bound_unix_ms,omitempty"`
 	// In the response to a request with a view_pin: the RowRemoval.revision of the view.
 	RemovalRevision uint64 `protobuf:"varint,7,opt,name=removal_revision,json=removalRevision,proto3" json:"removal_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the response to a request with Iteration.expiry_bound_unix_ms: the shard's part of ReadResponse.fingerprint,
+	// without output_fingerprint. A request with the feature confirmed_views has both from an accepted page, and a node no
+	// longer reports a view with these values as rebuilt.
+	Fingerprint   *uint32 `protobuf:"varint,8,opt,name=fingerprint,proto3,oneof" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IterationView) Reset() {
@@ -733,6 +737,13 @@ func (x *IterationView) GetExpiryBoundUnixMs() int64 {
 func (x *IterationView) GetRemovalRevision() uint64 {
 	if x != nil {
 		return x.RemovalRevision
+	}
+	return 0
+}
+
+func (x *IterationView) GetFingerprint() uint32 {
+	if x != nil && x.Fingerprint != nil {
+		return *x.Fingerprint
 	}
 	return 0
 }
@@ -1484,7 +1495,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x14expiry_bound_unix_ms\x18\x04 \x01(\x03H\x00R\x11expiryBoundUnixMs\x88\x01\x01\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinishedB\x17\n" +
-	"\x15_expiry_bound_unix_ms\"\xba\x02\n" +
+	"\x15_expiry_bound_unix_ms\"\xf1\x02\n" +
 	"\rIterationView\x12\x1d\n" +
 	"\n" +
 	"hash_start\x18\x01 \x01(\x04R\thashStart\x12!\n" +
@@ -1494,8 +1505,10 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"is_rebuilt\x18\x05 \x01(\bR\tisRebuilt\x124\n" +
 	"\x14expiry_bound_unix_ms\x18\x06 \x01(\x03H\x00R\x11expiryBoundUnixMs\x88\x01\x01\x12)\n" +
-	"\x10removal_revision\x18\a \x01(\x04R\x0fremovalRevisionB\x17\n" +
-	"\x15_expiry_bound_unix_ms\"\xe7\x04\n" +
+	"\x10removal_revision\x18\a \x01(\x04R\x0fremovalRevision\x12%\n" +
+	"\vfingerprint\x18\b \x01(\rH\x01R\vfingerprint\x88\x01\x01B\x17\n" +
+	"\x15_expiry_bound_unix_msB\x0e\n" +
+	"\f_fingerprint\"\xe7\x04\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +

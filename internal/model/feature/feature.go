@@ -56,6 +56,8 @@ const (
 	BinomialShares
 	// PackedProbes is the shorter encoding of Search.probes.
 	PackedProbes
+	// ConfirmedViews is the field IterationView.fingerprint in a request.
+	ConfirmedViews
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -96,6 +98,7 @@ var definitions = []struct {
 	{StopWordOrder, "stop_word_order", 0},
 	{BinomialShares, "binomial_shares", 0},
 	{PackedProbes, "packed_probes", 0},
+	{ConfirmedViews, "confirmed_views", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -23,9 +23,26 @@ var viewCopyMetrics = newMetrics(nil)
 // startViewCopy makes a second replica of each shard retain views, which have answered the page of plan. It does
 // not wait, so that a paused replica delays no iterator. After a failure, only the first replica has the view.
 func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
-	isReplicated := func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }
-	if slices.ContainsFunc(collection.GetShards(), isReplicated) &&
-		!slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
+	target, err := r.router.findRoute(collection)
+	if err != nil || slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
+		return
+	}
+	isContinuation := plan.requiredFeatures.Contains(feature.IterationViews)
+	if isContinuation && plan.requiredFeatures.Contains(feature.RetainedViews) &&
+		target.hasFeatures(feature.ConfirmedViews) {
+		plan.requiredFeatures |= feature.ConfirmedViews
+	}
+	// The first choice must learn that its rebuilt view is right. After a change of the routing, it may have none.
+	needsConfirmation := plan.requiredFeatures.Contains(feature.ConfirmedViews) &&
+		slices.ContainsFunc(views, (*seguepb.IterationView).GetIsRebuilt)
+	shards := target.collection.GetShards()
+	hasSameAddresses := func(left, right *seguepb.ShardRoute) bool {
+		return slices.Equal(left.GetAddresses(), right.GetAddresses())
+	}
+	if needsConfirmation || !isContinuation && !slices.EqualFunc(collection.GetShards(), shards, hasSameAddresses) {
+		r.sendViewRequest(collection, plan, views)
+	}
+	if slices.ContainsFunc(shards, func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }) {
 		plan.isViewCopy = true
 		r.sendViewRequest(collection, plan, views)
 	}
@@ -46,6 +63,11 @@ func (r *reader) sendViewRequest(collection *milvusapi.Collection, plan readPlan
 	plan.iteration = proto.CloneOf(plan.iteration)
 	if plan.iteration.Views = listViewPositions(views); plan.iteration.ExpiryBoundUnixMs != nil {
 		plan.iteration.ExpiryBoundUnixMs = new(milvusapi.FindExpiryBound(views))
+	}
+	if plan.requiredFeatures.Contains(feature.ConfirmedViews) {
+		for index, stated := range plan.iteration.GetViews() {
+			stated.Fingerprint, stated.OutputFingerprint = views[index].Fingerprint, views[index].GetOutputFingerprint()
+		}
 	}
 	// An OR without operands matches no row, which saves the scan.
 	plan.options.Filter, plan.options.Limit = &seguepb.Expression{

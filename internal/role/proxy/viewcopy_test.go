@@ -83,8 +83,11 @@ func TestLaterPageRenewsTheCopyOnTheSecondReplica(t *testing.T) {
 	renewal := second.lastRequest.Load()
 	require.EqualValues(t, 9, renewal.GetIteration().GetViews()[0].GetEndSequence())
 	// Without IterationViews, the node would rebuild the view instead of using its copy.
-	require.EqualValues(t, feature.IterationViews|feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews,
-		renewal.GetRequiredFeatures())
+	require.EqualValues(
+		t,
+		feature.IterationViews|feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews|feature.ConfirmedViews,
+		renewal.GetRequiredFeatures(),
+	)
 }
 
 func TestRenewalsAtASilentReplicaRefuseNoPage(t *testing.T) {
