@@ -11,6 +11,7 @@ A permit or the end of a move waits only for the search iterators that began bef
 | [BUG-3251](../bugs/bug-3251-split-drops-replica-with-last-view.md) | The children of a split omit a temporary holder | By a tester |
 | [BUG-3252](../bugs/bug-3252-unreported-view-delays-no-move.md) | The view began under an earlier routing, or after the node's last report | By reading |
 | [BUG-3253](../bugs/bug-3253-proxy-misses-retained-view.md) | The view exists, and the proxy accepts the answer of another | By reading |
+| [BUG-3254](../bugs/bug-3254-empty-page-ends-wait-early.md) | An empty page of the first protocol counted as the iterator's end | In a run with four SDKs |
 
 ## Options
 
@@ -33,6 +34,7 @@ Trying the combinations takes exponential time and accepts more wrong sums. So t
 
 - A permit or the end of a move waits for one more report of the node: up to a second, and 5 s more while a proxy applies no directive.
 - With running iterators, a decommission of *n* holders of one shard can wait *n* times.
+- An iterator of the first protocol counts as running for a minute after its end.
 - A departing node loads the children of a shard that splits meanwhile.
 - A page from a rebuilt view sends one more read, without a scan.
 

@@ -120,8 +120,8 @@ func (i *iteration) runSearch(ctx context.Context, search SearchRequest) (Search
 
 // finishPage tells the query nodes whether the iterator continues. Views with other rows must not replace the copy, so
 // only an accepted search renews it.
-func (i *iteration) finishPage(page SearchResult) {
-	if accepted := i.acceptedResult; len(page.Distances) == 0 && accepted.FinishIteration != nil {
+func (i *iteration) finishPage(isLastPage bool) {
+	if accepted := i.acceptedResult; isLastPage && accepted.FinishIteration != nil {
 		accepted.FinishIteration()
 	} else if accepted.RenewViewCopy != nil {
 		accepted.RenewViewCopy()
