@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,7 +102,10 @@ func TestManifestAheadOfLogDeletesNothingBeforeItsSwap(t *testing.T) {
 	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
 	ahead := c.flushLog(c.getEndSequence())
 	var beforeSwap *shard.View
+	var mutex sync.Mutex // The load checks its context on several goroutines.
 	ctx := hookContext{context.Background(), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
 		c.applyLog(replica, 3)
 		beforeSwap = acquireView(t, replica)
 	}}
