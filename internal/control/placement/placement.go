@@ -72,6 +72,9 @@ type Node struct {
 	// OverloadedShards holds the shards whose other replicas were overloaded when they got the node's reads. The node
 	// gets no permit while there is one, and each of them gets a temporary replica if a node can take it.
 	OverloadedShards map[ShardKey]bool
+	// HasConclusiveTrial is set if the caller measures the other replicas under all of the node's reads before it delivers
+	// a permit. No predicted load then delays the permit; predictions only select the targets of temporary replicas.
+	HasConclusiveTrial bool
 	// Views has the replicas with running search iterators.
 	Views map[ShardKey]ViewSet
 	// DisconnectedProxyIDs are the proxies that have no connection to the node's replicas.

@@ -58,6 +58,8 @@ const (
 	PackedProbes
 	// ConfirmedViews is the field IterationView.fingerprint in a request.
 	ConfirmedViews
+	// ReadShift is a proxy's handling of NodeDirective.shifted_addresses.
+	ReadShift
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -99,6 +101,7 @@ var definitions = []struct {
 	{BinomialShares, "binomial_shares", 0},
 	{PackedProbes, "packed_probes", 0},
 	{ConfirmedViews, "confirmed_views", 0},
+	{ReadShift, "read_shift", 0},
 }
 
 // GetSupported returns the features of this binary.

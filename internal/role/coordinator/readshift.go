@@ -26,6 +26,8 @@ const (
 	maxTrialWindowCount = 3
 	// The wait after a failed trial doubles from minTrialBackoff to maxTrialBackoff.
 	minTrialBackoff, maxTrialBackoff = 2 * time.Second, 32 * time.Second
+	// maxLongScanShare is the share of a node's cores up to which a trial may miss its scans.
+	maxLongScanShare = 0.1
 )
 
 // readShift is the state of a query node's trials.
@@ -86,6 +88,17 @@ func (s *scheduler) shiftReadsLocked(node *nodeState, now time.Time) (hasPassed 
 	trial.requestRevision = s.revision
 	trial.hasPassed = trial.hasPassed || s.evaluateTrialLocked(node, now)
 	return trial.hasPassed
+}
+
+// hasLongScans reports whether a significant part of the node's work may not finish within the window of a trial.
+func (n *nodeState) hasLongScans() bool {
+	scanCores := 0.0
+	for _, replica := range n.report.GetReplicas() {
+		if float64(replica.GetMeanScanSeconds()) > minWindowDuration.Seconds() {
+			scanCores += float64(replica.GetScanCores())
+		}
+	}
+	return scanCores > maxLongScanShare*float64(n.registration.GetCoreCount())
 }
 
 // hasTrialOnLocked reports whether a running trial shifts reads to one of survivors.
