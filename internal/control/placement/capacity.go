@@ -166,7 +166,11 @@ func (p *capacityPlanner) findMeasuredOverload(node *Node, targets targetRule) (
 		if !node.OverloadedShards[shard.Key] {
 			continue
 		}
-		if target := p.findCopyTarget(shard, node, targets, maxUtilization); target != nil {
+		target := p.findCopyTarget(shard, node, targets, maxUtilization)
+		if target == nil {
+			target = p.findCopyTarget(shard, node, targets, saturatedUtilization)
+		}
+		if target != nil {
 			p.addCopy(shard, target)
 			p.copies[shard.Key], p.isSettling = target.ID, true
 		}

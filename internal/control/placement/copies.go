@@ -2,8 +2,12 @@ package placement
 
 import "slices"
 
-// minCopiedUtilization is the share of a node's cores below which a shard counts as idle, and is not copied.
-const minCopiedUtilization = 1e-4
+const (
+	// minCopiedUtilization is the share of a node's cores below which a shard counts as idle, and is not copied.
+	minCopiedUtilization = 1e-4
+	// A copy on a node whose Node.GetStretch is at least starvedStretch is not worth waiting for.
+	starvedStretch = 2
+)
 
 // targetRule selects the nodes that may take a temporary replica for another node's restart.
 type targetRule int
@@ -61,11 +65,15 @@ func (p *capacityPlanner) addCopy(shard *Shard, target *Node) {
 	p.copyHolders[shard] = append(p.copyHolders[shard], target)
 }
 
-// removeCopy undoes addCopy for a shard that had no copy.
+// removeCopy undoes the last addCopy of shard.
 func (p *capacityPlanner) removeCopy(shard *Shard, target *Node) {
 	p.settled.removeReplica(shard, target)
 	p.copyCounts[target]--
-	delete(p.copyHolders, shard)
+	if holders := p.copyHolders[shard]; len(holders) > 1 {
+		p.copyHolders[shard] = holders[:len(holders)-1]
+	} else {
+		delete(p.copyHolders, shard)
+	}
 }
 
 // addCopies reports whether temporary replicas would keep the utilizations within limit while node restarts, and
@@ -97,11 +105,11 @@ func (p *capacityPlanner) addCopies(node *Node, rule targetRule, limit float64) 
 }
 
 // findCopyTarget returns the least utilized node that can share shard within limit while stopped restarts, or nil. It
-// prefers one without a drain request. Copies add at most a quarter, or one, to a node's replicas, which bounds its
-// memory. A copy that cannot load is replaced once, so that a damaged shard does not spread over the cluster.
+// prefers one without a drain request. A copy that cannot load or is insufficient gets one successor, so that a damaged
+// shard does not spread over the cluster.
 func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targetRule, limit float64) (target *Node) {
 	extraCount := len(p.replicas[shard.Key]) - shard.ReplicaCount
-	if shard.Superseded || extraCount < 0 || extraCount > 1 || len(p.copyHolders[shard]) > 0 {
+	if shard.Superseded || extraCount < 0 || extraCount > 1 || p.hasPromisingCopy(shard, stopped) {
 		return nil
 	}
 	lowest, remainingSpeed := limit, p.settled.sumSpeeds(shard, stopped)
@@ -112,11 +120,39 @@ func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targe
 		if target != nil && target.DrainRequested != node.DrainRequested {
 			isBetter = utilization < limit && target.DrainRequested
 		}
-		if isBetter && p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) &&
-			node.Reads.Covers(&shard.Versions) && !slices.Contains(p.replicas[shard.Key], node.ID) &&
-			p.admitsTarget(rule, node) {
+		if isBetter && node.Reads.Covers(&shard.Versions) && !slices.Contains(p.replicas[shard.Key], node.ID) &&
+			p.admitsTarget(rule, node) && p.hasMemoryForCopy(node, shard, stopped) {
 			target, lowest = node, utilization
 		}
 	}
 	return target
+}
+
+// hasPromisingCopy reports whether shard has a copy that may yet cover the restart of stopped. That excludes one whose
+// node has lost its cores, and one that has served in a failed trial.
+func (p *capacityPlanner) hasPromisingCopy(shard *Shard, stopped *Node) bool {
+	return p.copies[shard.Key] != "" || slices.ContainsFunc(p.copyHolders[shard], func(holder *Node) bool {
+		hasFailedTrial := stopped.OverloadedShards[shard.Key] && slices.Contains(p.current.holders[shard], holder)
+		return holder == stopped || !hasFailedTrial && holder.GetStretch() < starvedStretch
+	})
+}
+
+// hasMemoryForCopy lets copies add a quarter, or one, to the replicas of node. A node with few replicas, such as a new
+// one, may instead fill up to the bytes that stopped holds, less in proportion if it has a lower memory limit.
+func (p *capacityPlanner) hasMemoryForCopy(node *Node, shard *Shard, stopped *Node) bool {
+	if p.copyCounts[node] < max((len(p.settled.shards[node])-p.copyCounts[node])/4, 1) {
+		return true
+	}
+	maxBytes := sumReplicaBytes(p.settled.shards[stopped]...)
+	if node.MemoryLimitBytes > 0 && node.MemoryLimitBytes < stopped.MemoryLimitBytes {
+		maxBytes *= float64(node.MemoryLimitBytes) / float64(stopped.MemoryLimitBytes)
+	}
+	return sumReplicaBytes(p.settled.shards[node]...)+sumReplicaBytes(shard) <= maxBytes
+}
+
+func sumReplicaBytes(shards ...*Shard) (byteCount float64) {
+	for _, shard := range shards {
+		byteCount += float64(minReplicaWeight + shard.SizeBytes)
+	}
+	return byteCount
 }

@@ -90,3 +90,61 @@ func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
 	t.Log(finishedCount)
 	require.Greater(t, finishedCount, 200)
 }
+
+func TestAddedNodeTakesTheCopiesThatItsMemoryAllows(t *testing.T) {
+	for name, test := range map[string]struct {
+		isMeasured       bool
+		utilization      float64
+		memoryLimitBytes uint64
+		expectedCount    int
+	}{
+		"a predicted saturation":   {false, 0.6, 8 << 30, 11},
+		"a measured overload":      {true, 0.6, 8 << 30, 16},
+		"both nodes are above 80%": {true, 0.9, 8 << 30, 16},
+		"a quarter of the memory":  {true, 0.6, 2 << 30, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes, replicas := parseNodes(CapabilityQuery, "Ad", "B", "C"), Replicas{}
+			for index := range nodes {
+				nodes[index].CoreCount, nodes[index].MemoryLimitBytes = 1, 8<<30
+			}
+			nodes[0].OverloadedShards, nodes[2].MemoryLimitBytes = map[ShardKey]bool{}, test.memoryLimitBytes
+			var shards []Shard
+			for shardID := range uint32(16) {
+				key := ShardKey{CollectionID: 1, ShardID: shardID}
+				shards = append(shards, Shard{Key: key, ReplicaCount: 2, ReadCores: 2 * test.utilization / 16})
+				replicas[key], nodes[0].Serving[key], nodes[1].Serving[key] = []string{"A", "B"}, true, true
+				nodes[0].OverloadedShards[key] = true
+			}
+			if !test.isMeasured {
+				nodes[0].OverloadedShards = nil
+			}
+			require.Len(t, PlanDrains(nodes, shards, replicas, nil).Copies, test.expectedCount)
+		})
+	}
+}
+
+func TestInsufficientCopyGetsOneSuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		copyNode, holders, expectedTarget string
+		availableCores                    float64
+	}{
+		"it loads":                        {"C", "ABC", "", 4},
+		"its node has lost its cores":     {"C", "ABC", "D", 1},
+		"it has served in a failed trial": {"Cs", "ABC", "D", 4},
+		"it has a successor":              {"Cs", "ABCD", "", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := parseNodes(CapabilityQuery, "Asd", "Bsd", test.copyNode, "D", "E")
+			for index := range nodes {
+				nodes[index].CoreCount = 4
+			}
+			nodes[0].OverloadedShards = map[ShardKey]bool{firstKey: true}
+			nodes[1].OverloadedShards, nodes[2].AvailableCores = nodes[0].OverloadedShards, test.availableCores
+			shards := []Shard{{Key: firstKey, ReplicaCount: 2, ReadCores: 2}}
+			plan := PlanDrains(nodes, shards, Replicas{firstKey: splitIDs(test.holders)}, nil)
+			require.Empty(t, plan.Granted)
+			require.Equal(t, test.expectedTarget, plan.Copies[firstKey])
+		})
+	}
+}

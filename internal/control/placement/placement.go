@@ -83,6 +83,8 @@ type Node struct {
 	UsedCores, CoreCount float64
 	// AvailableCores is the part of CoreCount that the process can get, or 0 if it does not report that.
 	AvailableCores float64
+	// MemoryLimitBytes is that of the process, or 0 if it is unknown.
+	MemoryLimitBytes uint64
 	// Demands has the estimates for the node's replicas. BackgroundCores is the load that is not that of their reads.
 	Demands         map[ShardKey]Demand
 	BackgroundCores float64

@@ -22,7 +22,8 @@ func (s *scheduler) estimateDemandsLocked(nodes []placement.Node, shards []place
 	}
 	histories := make([]*health.DemandHistory, len(nodes))
 	for index := range nodes {
-		histories[index] = &s.nodes[nodes[index].ID].demands
+		state := s.nodes[nodes[index].ID]
+		histories[index], nodes[index].MemoryLimitBytes = &state.demands, state.report.GetMemoryLimitBytes()
 	}
 	health.EstimateDemands(nodes, histories, shards, node.CPUTimeConstant, now)
 }
