@@ -1023,10 +1023,11 @@ func (x *ReadShiftReport) GetCallTotals() map[string]*CallTotals {
 
 type CallTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The calls that the node has answered with a result, and the sum of their ReadResponse.execution_us.
+	// The calls that the node has answered with a result, and the part of their ReadResponse.execution_us that is known to
+	// be no wait for the log.
 	AnsweredCount uint64 `protobuf:"varint,1,opt,name=answered_count,json=answeredCount,proto3" json:"answered_count,omitempty"`
 	ExecutionUs   uint64 `protobuf:"varint,2,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
-	// The calls that it has refused, or that were cancelled because another replica was faster.
+	// The calls that it has refused as overloaded, or that were cancelled because another replica was faster.
 	FailedCount uint64 `protobuf:"varint,3,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
 	// The calls for which it was to replace a shifted node, and those of them that went to that node, because it was late.
 	ShiftedCount  uint64 `protobuf:"varint,4,opt,name=shifted_count,json=shiftedCount,proto3" json:"shifted_count,omitempty"`

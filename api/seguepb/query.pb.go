@@ -1173,6 +1173,9 @@ type ReadResponse struct {
 	Count     uint64   `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"`
 	// The time spent executing the request and waiting for its read index, without any time in a queue.
 	ExecutionUs uint32 `protobuf:"varint,9,opt,name=execution_us,json=executionUs,proto3" json:"execution_us,omitempty"`
+	// For a strong read: the part of execution_us in which it has waited for its read index, and at least 1. A node that
+	// predates it reports 0.
+	ReadIndexWaitUs uint32 `protobuf:"varint,31,opt,name=read_index_wait_us,json=readIndexWaitUs,proto3" json:"read_index_wait_us,omitempty"`
 	// The time for which the request has waited for a processor. A node that predates it reports 0.
 	QueueWaitMs uint32 `protobuf:"varint,12,opt,name=queue_wait_ms,json=queueWaitMs,proto3" json:"queue_wait_ms,omitempty"`
 	// The processor time per core that the queue of the request's collection and class has used since it was last empty.
@@ -1285,6 +1288,13 @@ func (x *ReadResponse) GetCount() uint64 {
 func (x *ReadResponse) GetExecutionUs() uint32 {
 	if x != nil {
 		return x.ExecutionUs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetReadIndexWaitUs() uint32 {
+	if x != nil {
+		return x.ReadIndexWaitUs
 	}
 	return 0
 }
@@ -1544,7 +1554,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x12needs_total_length\x18\x03 \x01(\bR\x10needsTotalLength\"f\n" +
 	"\x0eTermStatistics\x12!\n" +
 	"\ftotal_length\x18\x01 \x01(\x04R\vtotalLength\x121\n" +
-	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\x81\x06\n" +
+	"\x14document_frequencies\x18\x02 \x03(\x04R\x13documentFrequencies\"\xae\x06\n" +
 	"\fReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
@@ -1556,7 +1566,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
 	"hit_counts\x18\a \x03(\rR\thitCounts\x12\x14\n" +
 	"\x05count\x18\b \x01(\x04R\x05count\x12!\n" +
-	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12\"\n" +
+	"\fexecution_us\x18\t \x01(\rR\vexecutionUs\x12+\n" +
+	"\x12read_index_wait_us\x18\x1f \x01(\rR\x0freadIndexWaitUs\x12\"\n" +
 	"\rqueue_wait_ms\x18\f \x01(\rR\vqueueWaitMs\x12$\n" +
 	"\x0ebacklog_age_ms\x18\r \x01(\rR\fbacklogAgeMs\x12%\n" +
 	"\vfingerprint\x18\x10 \x01(\rH\x00R\vfingerprint\x88\x01\x01\x12=\n" +

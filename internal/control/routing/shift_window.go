@@ -33,7 +33,8 @@ type ReplicaLoad struct {
 	// ExecutionCores is the execution time per second, and CoreCount the cores of the replicas' nodes.
 	ExecutionCores, CoreCount float64
 	// ToleratesStalls accepts missed calls if the time that the replicas have lost leaves enough for all calls. Such
-	// replicas delay searches, but their queues do not grow.
+	// replicas delay searches, but their queues do not grow. It also accepts any execution share of replicas that are
+	// far from the other two limits, since a wall-clock time can include waits that occupy no core.
 	ToleratesStalls bool
 }
 
@@ -84,7 +85,9 @@ func (l *ReplicaLoad) IsOverloaded() bool {
 		return false
 	}
 	missedShare, executionShare := l.GetMissedShare(), l.GetExecutionShare()
-	if l.ToleratesStalls && missedShare <= severeMissedShare && missedShare+executionShare <= maxExecutionShare {
+	hasTimeForAllCalls := missedShare <= severeMissedShare && missedShare+executionShare <= maxExecutionShare
+	hasKeptUp := missedShare <= maxMissedShare/2 && l.GetMeanWait() <= maxMeanWait/2
+	if l.ToleratesStalls && (hasTimeForAllCalls || hasKeptUp) {
 		return false
 	}
 	return missedShare > maxMissedShare || l.GetMeanWait() > maxMeanWait || executionShare > maxExecutionShare

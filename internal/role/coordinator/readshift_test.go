@@ -234,3 +234,17 @@ func TestRestartTimeoutAcceptsAPeerThatStallsOnlyIfItHasTheTimeForAllCalls(t *te
 		})
 	}
 }
+
+func TestExecutionShareAloneBlocksAPermitOnlyUntilTheRestartTimeout(t *testing.T) {
+	for waitUs, isPermitExpected := range map[uint64]bool{0: true, 8000: false} {
+		runSimulation(t, Config{}, func(c *testCluster) {
+			proxy, id, _ := startShiftingCluster(c, 2)
+			c.runLocked(func() { proxy.executionUs, proxy.waitUs = 30_000, waitUs })
+			c.requestDrain(id)
+			time.Sleep(2 * time.Minute)
+			require.False(c, c.getDirective(id).GetDrainPermitted())
+			time.Sleep(time.Minute)
+			require.Equal(c, isPermitExpected, c.getDirective(id).GetDrainPermitted())
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -19,6 +21,8 @@ const (
 	// term keeps a wait for one or two expensive reads from counting as a queue.
 	maxShiftWait        = 20 * time.Millisecond
 	lateExecutionFactor = 2
+	// Each strong read lowers shiftState.logWaitTime by one part in logWaitDecayDivisor.
+	logWaitDecayDivisor = 64
 	// A node without a call for shiftIdleDuration has no reads to shift.
 	shiftIdleDuration = 2 * time.Second
 )
@@ -37,21 +41,29 @@ type shiftState struct {
 	// awaitTime is when the node got its first shifted call after its latest frame. Its silence begins earlier if it
 	// only runs a scan.
 	awaitTime atomic.Int64
+	// logWaitTime is a decaying maximum of the strong reads' waits for the log. awaitedLogWait is its value at awaitTime
+	// if that call is strong, and otherwise 0.
+	logWaitTime, awaitedLogWait atomic.Int64
 	// These are the fields of seguepb.CallTotals.
 	answeredCount, failedCount, shiftedCount, returnedCount atomic.Uint64
 	executionMicroseconds, waitMicroseconds                 atomic.Uint64
 }
 
 // recordResponse takes the response of a call that has lasted for duration.
-func (s *shiftState) recordResponse(response *seguepb.ReadResponse, class readClass, duration time.Duration) {
+func (s *shiftState) recordResponse(
+	response *seguepb.ReadResponse, class readClass, isStrong bool, duration time.Duration,
+) {
 	isLate := true
 	switch response.GetError() {
-	case seguepb.ReadError_READ_ERROR_INVALID:
-		return
+	case seguepb.ReadError_READ_ERROR_OVERLOADED, seguepb.ReadError_READ_ERROR_CANCELED:
+		s.failedCount.Add(1)
 	case seguepb.ReadError_READ_ERROR_NONE:
 		s.answeredCount.Add(1)
-		s.executionMicroseconds.Add(uint64(response.GetExecutionUs()))
-		executionTime := time.Duration(response.GetExecutionUs()) * time.Microsecond
+		executionTime, logWaitTime := time.Duration(response.GetExecutionUs())*time.Microsecond, time.Duration(0)
+		if isStrong {
+			logWaitTime = s.recordLogWait(response)
+		}
+		s.executionMicroseconds.Add(uint64((executionTime - logWaitTime).Microseconds()))
 		waitTime, roundTripTime := max(duration-executionTime, 1), time.Duration(s.roundTripTime.Load())
 		if roundTripTime == 0 || waitTime < roundTripTime {
 			roundTripTime = waitTime
@@ -63,11 +75,21 @@ func (s *shiftState) recordResponse(response *seguepb.ReadResponse, class readCl
 		s.waitMicroseconds.Add(uint64(min(waitTime, 2*maxShiftWait).Microseconds()))
 		isLate = waitTime > maxShiftWait
 	default:
-		s.failedCount.Add(1)
+		// The other errors concern one request or one replica, which may belong to any collection, and are no sign of load.
+		return
 	}
 	if s.isLate[class].Load() != isLate {
 		s.isLate[class].Store(isLate)
 	}
+}
+
+// recordLogWait returns the part of a strong read's ExecutionUs that may have been a wait for the log. That is all of it
+// if the node does not report the wait, so only its queue and its missed calls can show an overload.
+func (s *shiftState) recordLogWait(response *seguepb.ReadResponse) time.Duration {
+	waitMicroseconds := min(cmp.Or(response.GetReadIndexWaitUs(), math.MaxUint32), response.GetExecutionUs())
+	waitTime, previous := time.Duration(waitMicroseconds)*time.Microsecond, s.logWaitTime.Load()
+	s.logWaitTime.Store(max(int64(waitTime), previous-previous/logWaitDecayDivisor))
+	return waitTime
 }
 
 // getShiftedShare returns the share of the node's reads that other replicas should get. It may exceed 1.
@@ -84,11 +106,17 @@ func (s *shiftState) getShiftedShare(now time.Duration) float64 {
 func (n *queryNode) tryAcceptShiftedCall(class readClass, now time.Duration) bool {
 	awaitTime := time.Duration(n.shift.awaitTime.Load())
 	isAwaited := awaitTime > time.Duration(max(n.progressTime.Load(), n.keepaliveTime.Load()))
-	isSilent := isAwaited && now-awaitTime > maxShiftWait+time.Duration(n.shift.roundTripTime.Load())
+	isSilent := isAwaited &&
+		now-awaitTime > maxShiftWait+time.Duration(n.shift.roundTripTime.Load()+n.shift.awaitedLogWait.Load())
 	if n.callCount.Load() > 0 && (isSilent || n.shift.isLate[class].Load()) {
 		return false
 	}
 	if !isAwaited && class != heavyRead {
+		logWaitTime := int64(0)
+		if class == strongRead {
+			logWaitTime = n.shift.logWaitTime.Load()
+		}
+		n.shift.awaitedLogWait.Store(logWaitTime)
 		n.shift.awaitTime.Store(int64(now))
 	}
 	return true

@@ -73,8 +73,8 @@ func TestLateSurvivorReturnsTheReadsOfOneClassUntilItHasAnswered(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newShiftFixture(t)
-			f.survivor.shift.recordResponse(&seguepb.ReadResponse{}, lightRead, roundTripTime)
-			f.survivor.shift.recordResponse(test.response, lightRead, test.duration)
+			f.survivor.shift.recordResponse(&seguepb.ReadResponse{}, lightRead, false, roundTripTime)
+			f.survivor.shift.recordResponse(test.response, lightRead, false, test.duration)
 			expectedReturnedCount := map[bool]int{true: 1000}[test.isLate]
 			assert.Equal(t, 1000-expectedReturnedCount, f.countSurvivorCalls(lightRead, shiftRampDuration))
 			totals := f.pool.buildShiftReport(f.startTime).GetCallTotals()[f.survivor.address]
@@ -127,4 +127,34 @@ func TestShiftReportHasTheCallsOfEachNode(t *testing.T) {
 	assert.Empty(t, report.GetIdleAddresses())
 	assert.EqualValues(t, 1, report.GetCallTotals()[mocks[1].address].GetAnsweredCount())
 	assert.EqualValues(t, 70, report.GetCallTotals()[mocks[1].address].GetExecutionUs())
+}
+
+func TestWaitForTheLogIsNeitherExecutionNorSilence(t *testing.T) {
+	for name, test := range map[string]struct{ reportedWaitUs, expectedExecutionUs uint32 }{
+		"the node reports the wait":   {99_700, 300},
+		"the node predates the field": {0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newShiftFixture(t)
+			response := &seguepb.ReadResponse{ExecutionUs: 100_000, ReadIndexWaitUs: test.reportedWaitUs}
+			f.survivor.shift.recordResponse(response, strongRead, true, 101*time.Millisecond)
+			totals := f.pool.buildShiftReport(f.startTime).GetCallTotals()[f.survivor.address]
+			assert.EqualValues(t, test.expectedExecutionUs, totals.GetExecutionUs())
+			require.Equal(t, 1000, f.countSurvivorCalls(strongRead, time.Second))
+			assert.Equal(t, 1000, f.countSurvivorCalls(strongRead, time.Second+100*time.Millisecond))
+			assert.Zero(t, f.countSurvivorCalls(strongRead, time.Second+100*time.Millisecond+2*maxShiftWait))
+		})
+	}
+}
+
+func TestOnlySignsOfOverloadCountAsFailedCalls(t *testing.T) {
+	for code, expectedCount := range map[seguepb.ReadError]int{
+		seguepb.ReadError_READ_ERROR_OVERLOADED: 1, seguepb.ReadError_READ_ERROR_CANCELED: 1,
+		seguepb.ReadError_READ_ERROR_UNAVAILABLE: 0, seguepb.ReadError_READ_ERROR_INVALID: 0,
+	} {
+		f := newShiftFixture(t)
+		f.survivor.shift.recordResponse(&seguepb.ReadResponse{Error: code}, lightRead, false, time.Millisecond)
+		assert.EqualValues(t, expectedCount, f.survivor.shift.failedCount.Load(), code)
+		assert.Equal(t, 1000*(1-expectedCount), f.countSurvivorCalls(lightRead, shiftRampDuration), code)
+	}
 }

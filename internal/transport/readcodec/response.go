@@ -47,11 +47,15 @@ func (r *Response) AppendBinary(buffer []byte) ([]byte, error) {
 		if r.IsExact {
 			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 24, protowire.VarintType), 1)
 		}
+		if r.ReadIndexWaitUs != 0 {
+			buffer = protowire.AppendTag(buffer, 31, protowire.VarintType)
+			buffer = protowire.AppendVarint(buffer, uint64(r.ReadIndexWaitUs))
+		}
 		return buffer, nil
 	}
 	return proto.MarshalOptions{}.MarshalAppend(buffer, &seguepb.ReadResponse{
 		IterationViews: r.IterationViews, TermStatistics: r.TermStatistics,
-		IsExact: r.IsExact, OtherCodebookFingerprint: r.OtherCodebookFingerprint,
+		IsExact: r.IsExact, OtherCodebookFingerprint: r.OtherCodebookFingerprint, ReadIndexWaitUs: r.ReadIndexWaitUs,
 	})
 }
 
@@ -144,6 +148,8 @@ func (d *ResponseDecoder) DecodeResponse(encoded []byte) error {
 			response.LevelFactorPercent = uint32(r.value)
 		case r.tag == 26<<3|varintType:
 			response.OtherCodebookFingerprint = uint32(r.value)
+		case r.tag == 31<<3|varintType:
+			response.ReadIndexWaitUs = uint32(r.value)
 		case r.tag == 24<<3|varintType:
 			response.IsExact = r.value != 0
 		default:
