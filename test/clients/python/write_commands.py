@@ -24,7 +24,9 @@ def run_call(client: MilvusClient, name: str, command: dict[str, Any]) -> list[i
 
 
 def run_commands(address: str, name: str) -> None:
-    client = MilvusClient(f"http://{address}")
+    # With a shared pool, a reconnect can reuse the broken connection, and then fails.
+    options = {"grpc.use_local_subchannel_pool": 1}
+    client = MilvusClient(f"http://{address}", grpc_options=options)
     for line in sys.stdin:
         command = json.loads(line)
         calls = [run_call(client, name, command) for _ in range(command["call_count"])]
