@@ -5,7 +5,7 @@ The rule had four faults: [BUG-2301](../bugs/bug-2301-idle-collections-hid-an-ov
 [2303](../bugs/bug-2303-slow-peer-with-few-reads.md) and [2304](../bugs/bug-2304-temporary-replica-on-a-loading-node.md). Its timeout also granted any permit (BUG-320).
 
 A stricter rule must not delay healthy nodes: when all get SIGTERM at once, the second wave should follow the first wave's first reads.
-The other design, which shifts the reads off a node before it stops, was built at the same time. Both are in use: the prediction goes first, and the trial checks each permit that it allows.
+The other design, which shifts the reads off a node before it stops, was built at the same time. [That trial now decides](read-shifting.md), and the prediction delays only the permits whose reads a trial does not cover.
 
 ## Decisions
 

@@ -3,7 +3,8 @@
 **Problem.** In the [run with 250 million rows](../measurements/where-the-time-goes.md), a permit left a shard to a replica that had lost half of its cores, and the p99 rose to 3.3 s.
 Each earlier fix had added an input to the prediction, and each large run had found one that it lacked. A node that waits for its permit still serves, so its absence can be tried out and undone.
 
-**Decision.** A permit needs both the [repaired prediction](permit-prediction.md) and a trial. Each alone is a patch: [the trial](read-shifting-alone.patch), and [the prediction](read-shifting-prediction-alone.patch).
+**Decision.** A trial decides a permit. The [repaired prediction](permit-prediction.md) also decides where a trial misses reads: beside a proxy before 0.8.0, for scans that outlast its window, and in a rollback, which has none.
+At first every permit needed both; [the full-size run](#at-full-size) ended that. The comparison below used patches for [the trial alone](read-shifting-alone.patch) and [the prediction alone](read-shifting-prediction-alone.patch).
 
 ## The trial
 
@@ -42,8 +43,23 @@ The four reproductions of BUG-2301 to 2304 pass with each design (one run each, 
 Those failed no search. BUG-2302's reproduction slows both replicas to less than their load, and failed 2,208, 0 and 1,601 searches at 2,160, 1,650 and 1,870 searches/s, which says nothing of the designs.
 
 **The trial is the better design alone.** It had no window of seconds in 15 runs, and the prediction had five. It also catches [a starved node with short reads](permit-prediction.md#what-failed).
-The prediction stays for what a trial cannot cover: released proxies, a scan that is longer than a window, a peak that ended just before it, and room for the next burst. These runs show none of those gains.
+The prediction was first kept for what a trial cannot cover: released proxies, a scan that is longer than a window, a peak that ended just before it, and room for the next burst. These runs show none of those gains.
 They show its cost: a healthy shard at 0.6 cores is predicted at about 80%, and two of three runs waited for a temporary replica that the trial alone did not need.
+
+## At full size
+
+In the [run with 250 million rows](../measurements/where-the-time-goes-in-0.8.0.md), the prediction held eight permits for 29 to 125 s. Most of their peers were predicted at 0.8 to 0.95, from the worst read time of 30 s on machines that lose cores from second to second.
+A second restart of the same cluster let the trial decide alone:
+
+| | Both | The trial alone |
+| --- | --- | --- |
+| Half, 90% and all of the query nodes serve, s | 23, 61, 143 | 19, 50, 108 |
+| Failed trials; temporary replicas | 6; 9 | 22; 6 |
+| Failed searches | 0 | 0 |
+| Worst 10 s, ms | 787 | 3,041 |
+
+These are single runs in different generations, and the machines were slower in the second. Both worst windows had a proxy without cores; in the second, the other proxies were also up to ten times slower than usual, so a share of it may be the permits'.
+The decision therefore rests on the comparison above as well, in which the trial alone had no bad window. It gives up the prediction's margin of 20% for the next burst.
 
 ## Cost
 
