@@ -8,8 +8,14 @@
 
 **Fix, for a start of the whole cluster.** The leader keeps both in etcd. The query nodes then use 2.8 instead of 5.0 CPU seconds in the first 5 s.
 
-**Open: the first traffic after a load.** The linked entry has the options. It is a matter of time, so no test shows it.
+**Open: the first traffic after a load.** In [the full-size run of 0.8.0](../measurements/where-the-time-goes-in-0.8.0.md), no search preceded the traffic. 740 searches failed by their timeout of 10 s, all sent in the first second, and the median was 2.2 s for 4 s.
+The query nodes used 16 CPU ms per search instead of 6.6: they ran at effort 8, and built the structures of a first use. Nothing is stored for a collection that nobody has searched. `needs.listSearchedTargets` orders codes only for a use that a read has confirmed,
+and `Replica.copySearchedRanges` makes only columns resident that a search has used.
+
+**Left to try.** Once a collection's writes and compactions are idle, make its vectors resident and order the codes of the guessed fields, as optional memory, and calibrate the effort with stored vectors as queries. That avoids the repetition during a bulk load, but not
+[the memory for idle collections](../search/cold-traffic.md#options). `TestCodesAreOrderedByAFieldOnceASearchHasFilteredOnIt` asserts today's rule, and would change with it.
 
 **Tests.** `TestEffortsAndFilterUsesSurviveARestartOfAllNodesUnlessTheirValueIsDamaged`, `TestOutdatedStoredEffortsDoNotChangeThoseOfRunningProxies`, `TestSearchThatWasParkedWithoutAConnectionGetsItsEffort`.
+`TestKnownBugReplicaThatWasNeverSearchedLacksItsOrderedCodes` is an expected failure, and the same check passes after one search. It covers neither the resident vectors nor the effort.
 
 **Cost.** One more read of etcd for each term, and a write for each change.
