@@ -65,6 +65,7 @@ INTERMITTENT_CASES = [
     ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
 ]
 FIXED_CASES = [
+    "many_shards_repeat_searches",
     "proxy_without_leader_fails_reads_after_split",
     "repaired_record_reuses_field_and_partition_ids",
     "standby_with_expired_certificate_takes_over",
