@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/transport/readcodec"
 )
 
 // shiftFixture has one shard on two nodes, and an explicit clock. The shift of shifted begins at startTime.
@@ -156,5 +157,21 @@ func TestOnlySignsOfOverloadCountAsFailedCalls(t *testing.T) {
 		f.survivor.shift.recordResponse(&seguepb.ReadResponse{Error: code}, lightRead, false, time.Millisecond)
 		assert.EqualValues(t, expectedCount, f.survivor.shift.failedCount.Load(), code)
 		assert.Equal(t, 1000*(1-expectedCount), f.countSurvivorCalls(lightRead, shiftRampDuration), code)
+	}
+}
+
+func TestCancellationCountsAsAFailedCallOnlyIfTheNodeWasSlow(t *testing.T) {
+	frame, err := (&readcodec.Response{Error: seguepb.ReadError_READ_ERROR_CANCELED}).AppendBinary(nil)
+	require.NoError(t, err)
+	for remainingTime, expectedCount := range map[time.Duration]int{time.Hour: 0, 0: 1} {
+		mocks := startNodes(t, 1)
+		reader := newTestReader(t, Config{}, makeCollection(mocks))
+		r := acquireRead(reader, &readPlan{}, readClock()+remainingTime) // finishCall releases it.
+		r.resetShards(reader.router.table.Load().byID[1])
+		node := r.route.shards[0].nodes[0]
+		c := r.addCall(node, readClock())
+		r.finishCalls()
+		require.NoError(t, node.finishCall(c, frame, readClock()))
+		assert.EqualValues(t, expectedCount, node.shift.failedCount.Load())
 	}
 }
