@@ -166,3 +166,44 @@ func TestFirstReadsDoNotClearANodeThatWasSlowBeforeItsRestart(t *testing.T) {
 	require.Empty(t, c.planDrain(stopping, newRestartedReport(200, 0.2)).Granted)
 	require.Equal(t, []string{"0"}, c.planDrain(stopping, newReport(2000, 0.2)).Granted)
 }
+
+func TestSlowdownComparesTheReplicasOfOneShardThatHaveAMean(t *testing.T) {
+	newLegacyReport := func(rate, readMs float32) *seguepb.NodeReport {
+		report := newReport(rate, readMs)
+		report.ServingCores, report.AvailableCores, report.Replicas[0].MeanReadSeconds = nil, 0, 0
+		return report
+	}
+	for name, test := range map[string]struct {
+		report           *seguepb.NodeReport
+		expectedSlowdown float64
+	}{
+		"a slow replica":                       {newReport(1000, 4), 4},
+		"a slow replica of an earlier release": {newLegacyReport(1000, 4), 4},
+		"an earlier release has too few reads": {newLegacyReport(1, 100), 1.033},
+		"expensive reads of a shard without peer": {&seguepb.NodeReport{Replicas: []*seguepb.ReplicaReport{
+			{ShardId: 1, Serving: true, ReadRate: 1000, ReadCores: 4, MeanReadSeconds: 0.004},
+		}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := time.Now()
+			var nodes []placement.Node
+			var histories []*DemandHistory
+			for _, report := range []*seguepb.NodeReport{test.report, newReport(3000, 1)} {
+				serving, history := map[placement.ShardKey]bool{
+					getShardKey(report.GetReplicas()[0]): true,
+				}, &DemandHistory{}
+				history.RecordReport(report, now)
+				nodes, histories = append(
+					nodes,
+					placement.Node{Live: true, CoreCount: 5, Serving: serving},
+				), append(
+					histories,
+					history,
+				)
+			}
+			EstimateDemands(nodes, histories, nil, 5*time.Second, now)
+			require.InDelta(t, test.expectedSlowdown, nodes[0].Slowdown, 0.01)
+			require.InDelta(t, 1, nodes[1].Slowdown, 0.01)
+		})
+	}
+}
