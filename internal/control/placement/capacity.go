@@ -166,13 +166,14 @@ func (p *capacityPlanner) findMeasuredOverload(node *Node, targets targetRule) (
 		if !node.OverloadedShards[shard.Key] {
 			continue
 		}
-		target := p.findCopyTarget(shard, node, targets, maxUtilization)
-		if target == nil {
-			target = p.findCopyTarget(shard, node, targets, saturatedUtilization)
-		}
-		if target != nil {
-			p.addCopy(shard, target)
-			p.copies[shard.Key], p.isSettling = target.ID, true
+		for _, limit := range []float64{maxUtilization, saturatedUtilization} {
+			if p.hasPromisingCopy(shard, node, nil) {
+				break
+			}
+			if target := p.findCopyTarget(shard, node, targets, limit); target != nil {
+				p.addCopy(shard, target)
+				p.copies[shard.Key], p.isSettling = target.ID, true
+			}
 		}
 		blocker = fmt.Sprintf("the other replicas of %s were overloaded by its searches%s",
 			shard.Key, describeRemedies(!p.isSettling || node.HasCapacityWaitExpired))

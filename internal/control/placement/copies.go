@@ -83,7 +83,7 @@ func (p *capacityPlanner) addCopies(node *Node, rule targetRule, limit float64) 
 	for _, shard := range p.settled.shards[node] {
 		if !slices.ContainsFunc(p.settled.holders[shard], func(holder *Node) bool {
 			return utilizations[holder] > limit && 1/holder.getSpeed(shard) > minCopiedUtilization*holder.CoreCount
-		}) {
+		}) || p.hasPromisingCopy(shard, node, utilizations) {
 			continue
 		}
 		if target := p.findCopyTarget(shard, node, rule, limit); target != nil {
@@ -109,7 +109,7 @@ func (p *capacityPlanner) addCopies(node *Node, rule targetRule, limit float64) 
 // shard does not spread over the cluster.
 func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targetRule, limit float64) (target *Node) {
 	extraCount := len(p.replicas[shard.Key]) - shard.ReplicaCount
-	if shard.Superseded || extraCount < 0 || extraCount > 1 || p.hasPromisingCopy(shard, stopped) {
+	if shard.Superseded || extraCount < 0 || extraCount > 1 {
 		return nil
 	}
 	lowest, remainingSpeed := limit, p.settled.sumSpeeds(shard, stopped)
@@ -129,11 +129,12 @@ func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targe
 }
 
 // hasPromisingCopy reports whether shard has a copy that may yet cover the restart of stopped. That excludes one whose
-// node has lost its cores, and one that has served in a failed trial.
-func (p *capacityPlanner) hasPromisingCopy(shard *Shard, stopped *Node) bool {
+// node has lost its cores or is saturated in utilizations, and one that has served in a failed trial.
+func (p *capacityPlanner) hasPromisingCopy(shard *Shard, stopped *Node, utilizations map[*Node]float64) bool {
 	return p.copies[shard.Key] != "" || slices.ContainsFunc(p.copyHolders[shard], func(holder *Node) bool {
 		hasFailedTrial := stopped.OverloadedShards[shard.Key] && slices.Contains(p.current.holders[shard], holder)
-		return holder == stopped || !hasFailedTrial && holder.GetStretch() < starvedStretch
+		return holder == stopped ||
+			!hasFailedTrial && holder.GetStretch() < starvedStretch && utilizations[holder] <= saturatedUtilization
 	})
 }
 

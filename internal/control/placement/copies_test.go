@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func TestCopyGoesOnlyToANodeThatServesAndIsNotAboutToRestart(t *testing.T) {
@@ -49,15 +52,17 @@ func TestHolderOfALoadingCopyRestartsAfterTheNodeThatWaitsForIt(t *testing.T) {
 	require.Equal(t, "it holds a temporary replica for the restart of A", plan.Blockers["C"])
 }
 
-// Each round grants the permits, and finishes their restarts and the loads.
+// Each round grants the permits, and finishes their restarts and the loads. If nothing else can happen, it applies a remedy of the
+// blocker: it adds a node, or lowers the load of shards that would saturate even nodes of their own.
 func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
-	finishedCount := 0
+	unaidedCount := 0
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			m := newModel(t, 2+random.IntN(12), 1+random.IntN(40), 1+random.IntN(4), getEqualSize)
 			m.runUntilStable()
 			before, meanUtilization := m.replicas, 0.7*random.Float64()
+			nodeCount, hasUsedRemedy := len(m.nodes), false
 			for index := range m.nodes {
 				m.nodes[index].DrainRequested = true
 			}
@@ -68,7 +73,17 @@ func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
 				plan := PlanDrains(m.nodes, m.shards, m.replicas, nil)
 				if len(plan.Granted)+len(plan.Copies) == 0 {
 					require.Contains(t, fmt.Sprint(plan.Blockers), "lacks the cores")
-					return
+					hasUsedRemedy = true
+					if shard := m.shards[0]; shard.ReadCores > float64(shard.ReplicaCount) {
+						meanUtilization *= 0.99 * float64(shard.ReplicaCount) / shard.ReadCores
+					} else if len(m.nodes) == 2*nodeCount {
+						require.Equal(t, 1, shard.ReplicaCount, "added nodes do not end the wait: %v", plan.Blockers)
+						meanUtilization /= 2 // BUG-3304.
+					} else {
+						m.addNodes(1)
+						meanUtilization *= float64(len(m.nodes)-1) / float64(len(m.nodes))
+					}
+					continue
 				}
 				for key, nodeID := range plan.Copies {
 					m.replicas[key] = append(m.replicas[key], nodeID)
@@ -83,12 +98,16 @@ func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
 				}
 			}
 			m.runUntilStable()
-			require.Equal(t, before, m.replicas)
-			finishedCount++
+			if len(m.nodes) == nodeCount {
+				require.Equal(t, before, m.replicas)
+			}
+			if !hasUsedRemedy {
+				unaidedCount++
+			}
 		})
 	}
-	t.Log(finishedCount)
-	require.Greater(t, finishedCount, 200)
+	t.Log(unaidedCount)
+	require.Greater(t, unaidedCount, 200)
 }
 
 func TestAddedNodeTakesTheCopiesThatItsMemoryAllows(t *testing.T) {
@@ -147,4 +166,29 @@ func TestInsufficientCopyGetsOneSuccessor(t *testing.T) {
 			require.Equal(t, test.expectedTarget, plan.Copies[firstKey])
 		})
 	}
+}
+
+// planSingleReplicaDrain has two shards of one replica. B holds the second, and a copy of the first. C is empty.
+func planSingleReplicaDrain(readCores float64) DrainPlan {
+	nodes, otherKey := parseNodes(CapabilityQuery, "Asd", "Bs", "C"), ShardKey{CollectionID: 2}
+	for index := range nodes {
+		nodes[index].CoreCount = 1
+	}
+	nodes[1].Serving[otherKey] = true
+	shards := []Shard{
+		{Key: firstKey, ReplicaCount: 1, ReadCores: readCores}, {Key: otherKey, ReplicaCount: 1, ReadCores: readCores},
+	}
+	return PlanDrains(nodes, shards, Replicas{firstKey: {"A", "B"}, otherKey: {"B"}}, nil)
+}
+
+func TestCopyOnANodeThatWouldBeSaturatedGetsASuccessor(t *testing.T) {
+	require.Equal(t, "C", planSingleReplicaDrain(0.6).Copies[firstKey])
+}
+
+func TestKnownBugCopyThatSaturatesItsNodeIsNotMoved(t *testing.T) {
+	var violation error
+	if plan := planSingleReplicaDrain(0.75); len(plan.Granted)+len(plan.Copies) == 0 {
+		violation = errors.New("the permit waits beside an empty node: " + plan.Blockers["A"])
+	}
+	knownbug.ExpectFailure(t, "BUG-3304", violation)
 }
