@@ -13,6 +13,9 @@
 **Fix, in part.** A Node delete is refused if a template has a limit of `int64`, and the filter compares such a limit with a float or a JSON value. No JavaScript number is 2^63 - 1.
 This also refuses a delete by `price < {Number.MAX_VALUE}`, whose bytes are those of any other large bound.
 
+A second independent tester (a model) passed that check with constant arithmetic (`amount > {x} * 0.5`) and with whole arrays, in which the limit no longer appears. So the filter is parsed again with each limit reduced,
+and the delete is also refused if any other constant changes. A comparison of two constants that has one result for both values is still missed.
+
 **Open.** Reads are answered, because that bound is a usual way to say "no limit", and is right for all rows below 2^63. The server cannot recover the number.
 The second row cannot be recognized at all: both calls are valid with those integers.
 

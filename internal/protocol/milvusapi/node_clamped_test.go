@@ -26,12 +26,13 @@ func TestNodeDeleteWithANumberThatMayBeClampedIsRefused(t *testing.T) {
 			CollectionName:     testCollectionName,
 			ExprTemplateValues: makeClampedTemplates(limit),
 		}
-		for _, request.Expr = range []string{"stock < {bound} and cost > 1.5", "stock in {list} or cost > 1e21"} {
+		for _, request.Expr = range []string{"stock < {bound} and cost > 1.5", "stock in {list} or cost > 1e21", "stock <= {bound}", "stock >= {bound}", "stock != {bound}"} {
 			_, err := server.Delete(newNodeContext(t), request)
 			require.NoError(t, err, request.GetExpr())
 		}
 		for _, request.Expr = range []string{
 			"cost > {bound}", "stock > 1 and cost != {bound}", "cost not in {list}", "cost / {bound} > 1",
+			"cost > {bound} * 0.5", "stock > {bound} / 1000",
 		} {
 			_, err := server.Delete(newNodeContext(t), request)
 			require.ErrorContains(t, err, "beyond the range of Int64", request.GetExpr())

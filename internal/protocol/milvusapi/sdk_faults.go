@@ -3,9 +3,7 @@ package milvusapi
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -55,11 +53,8 @@ func checkNodeTemplates(
 	if !isNodeSDK(getHeader(ctx, userAgentHeader)) {
 		return nil
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(request.GetExprTemplateValues())), mayBeClamped) &&
-		comparesInt64LimitWithFloats(collection, expression) {
-		return newInvalidError("the Node SDK sends a template number beyond the range of Int64 as the limit of that " +
-			"range, and the filter compares it with values that can exceed it; write the number in the text of the filter, " +
-			"with an exponent")
+	if err := checkClampedTemplates(ctx, collection, request, expression); err != nil {
+		return err
 	}
 	// The constants that grow with the templates' lists of integers are those that come from them.
 	extended := proto.CloneOf(request).GetExprTemplateValues()
@@ -73,33 +68,6 @@ func checkNodeTemplates(
 	}
 	return newInvalidError("the Node SDK truncates every number of a template list that starts with a whole one, and " +
 		"the filter compares such a list with values that can have a fraction; write the list in the text of the filter")
-}
-
-// isInt64Limit also holds for a limit that was rounded to a float.
-func isInt64Limit[Number int64 | float64](number Number) bool {
-	return math.Abs(float64(number)) == 1<<63
-}
-
-// mayBeClamped reports whether template has a limit of int64. The Node SDK sends each whole number as an int64, and every
-// float64 from 2^53 on is whole.
-func mayBeClamped(template *schemapb.TemplateValue) bool {
-	return isInt64Limit(template.GetInt64Val()) ||
-		slices.ContainsFunc(template.GetArrayVal().GetLongData().GetData(), isInt64Limit)
-}
-
-// comparesInt64LimitWithFloats reports whether a limit of int64 is beside an operand that is no integer term.
-func comparesInt64LimitWithFloats(collection *Collection, expression *seguepb.Expression) bool {
-	hasLimit := func(term *seguepb.Expression) bool {
-		return slices.ContainsFunc(term.GetValues().GetIntegers(), isInt64Limit) ||
-			slices.ContainsFunc(term.GetValues().GetFloats(), isInt64Limit)
-	}
-	operands := expression.GetOperands()
-	isBesideLimit := hasLimit(expression) || slices.ContainsFunc(operands, func(operand *seguepb.Expression) bool {
-		return len(operand.GetOperands()) == 0 && hasLimit(operand)
-	})
-	return slices.ContainsFunc(operands, func(operand *seguepb.Expression) bool {
-		return isBesideLimit && !isIntegerTerm(collection, operand) || comparesInt64LimitWithFloats(collection, operand)
-	})
 }
 
 // extendIntegerLists repeats an element of each list of several integers.
