@@ -28,3 +28,22 @@ A build of 0.6.0 (e9f57ffc) then ran once beside 0.5.0 on a quiet machine, with 
 | Strong search p99; write p99, ms | 19; 289 | 18; 264 | 20; 400 |
 | Restart, s | 9.8 | 11.0 | |
 | Server CPU µs per search, before and in the restart | **1,275**, 1,784 | **1,277**, 1,574 | 600 |
+
+## The manual's figures for 0.7.0
+
+The seeds began at 810101.
+
+| | 0.6.0 (aa75b5b0) | 0.7.0 (34ec7682) | Target |
+| --- | --- | --- | --- |
+| Failed searches, failed writes and violations | 0, 0, 0 | 0, 0, 0 | 0 |
+| Search p99 before the upgrade, ms | 17, 12, 11 | 12, 11, 11 | |
+| Search p99 of the worst 10 s, ms | **48, 28, 22** | **29, 24, 30** | 10, and flat |
+| Strong search p99, ms | **42, 27, 20.1** | **25**, 19, **25** | 20 |
+| Write p99, ms | 316, 316, 329 | 299, 268, 275 | 400 |
+| Restart, s | 11.6, 11.3, 11.1 | 12.0, 10.7, 11.3 | |
+| Server CPU µs per search | **1,406, 1,305, 1,187** | **1,343, 1,201, 1,220** | 600 |
+| Recall@10 | 0.975, 0.978, 0.975 | 0.971, 0.967, 0.969 | 0.95 |
+
+The runs end 30 s after the finalization, so they cover the restart and only the start of the conversion. 0.6.0's first run lost a core to other tenants.
+
+The released commit, 227ae266, ran three more pairs on a host whose other tenants took 1.7 to 7.8 cores. None failed a search. Its worst windows were 360, 135 and 56 ms against 144, 787 and 346, and its CPU time 1,627, 1,865 and 1,685 µs against 1,963, 1,606 and 1,861.
