@@ -15,8 +15,45 @@ The leader ejected it about 8 s after the start. It returned, and was ejected fo
 
 The sum of the first two, about 7 s, is near the run's 8 s. We have not checked which of them applied there.
 
-**Open. Left to try.** Report the age of each proxy's backlog (`readQueue.backlogStart`) and its available cores, as query nodes report theirs. Eject a proxy whose backlog lasts while most peers have none, without the wait among noisy peers, and readmit it only once it has its cores.
-Latency or a backlog alone is not enough: one client's expensive searches would eject each proxy in turn.
+In that run's samples, the episodes at seconds 378, 428, 607 and 663 began within 10 s after the proxy had got clients again, following a time without any. Stolen time depends on demand: one proxy lost about 1 core while idle, and 4 a second after its clients had returned.
+So an idle proxy's cores cannot decide its readmission.
+
+## Tried: ejection by search latency and lost cores
+
+[The patch](bug-3310-starved-proxy-ejection.patch) is **not applied**: it ejects sooner, but the p99 on real processes was no better, and more searches failed.
+
+Each proxy reports its used and available cores as query nodes do, averaged over 1 s. The leader ejects one for which all of this holds for 0.5 s, if the bound on ejected proxies has room:
+
+- Its mean search latency is 4 times the median, and 20 ms more. Latency alone would let one client's expensive searches eject each proxy in turn.
+- It has lost half of its cores, and twice the median share.
+- It uses at most twice the median CPU time, since a busy process loses more on any shared machine.
+
+**Replay.** We applied the three conditions to the run's samples of each second, with stolen time as the only loss, without the 0.5 s and the bound, and at most once per proxy in 30 s. They matched 31 times; latency alone matched 43 times.
+Each of the 10 episodes with a mean over 500 ms and over 3 stolen cores had a match by the second in which it passed 500 ms. The two worst matched at 16:37:37 and 16:38:26, where the leader ejected at 16:37:43.9 and 16:38:31.8.
+In the other direction, 23 of the matches were followed by no mean of 500 ms within 10 s, though each by one over 100 ms. A replay cannot show what moving the clients costs.
+
+**Real processes.** `segue-dev bench` sent 2,000 searches/s for 14 s over 20 connections to five proxies with `GOMAXPROCS=2`, with 20,000 rows. The fault began after about 4 s, on one proxy. The versions alternated.
+The host's 32 cores had a load average of 37 to 156, so the faults' severity varied between runs. Each cell lists its runs in order. No answer was wrong.
+
+| Fault | Version | Ejected after, s | Worst 10 s p99, ms | Failed searches |
+| --- | --- | --- | --- | --- |
+| Pinned to one core at nice 13, beside a busy loop in its own session | Before | never, 2.9, 10.2, 6.5 | 688, 620, 684, 1,543 | 0 |
+| | Patch | 2.7, 1.4, 1.7, 1.0 | 1,893, 1,283, 844, 90 | 0 |
+| At nice 19, beside a busy loop in the client's session | Before | 6.1, 3.1, 5.8, never, 3.3, 2.3, 2.5 | 1,161, 3,750, 518, 105, 3,165, 2,966, 1,528 | 0 |
+| | Patch | 2.0, 0.9, 1.4, 3.6 (by probes), 4.5, 1.6 | failed, 3,261, 791, 4,061, 8,798, 1,078 | 301, 0, 0, 16, 84, 0 |
+| The same with four loops | Before | 7.1, 6.2 | failed | 610, 382 |
+| | Patch | 2.0, 6.4 | failed | 258, 1,050 |
+| `SIGSTOP` for 140 of every 200 ms | Before | 4.6, never, 2.7 | 145, 144, 127 | 0 |
+| | Patch | 3.6, 3.8, 7.0 (all by probes) | 134, 144, 146 | 0 |
+| Control: 600 closed-loop clients of another collection on one proxy, at a median of 35 to 64 ms | Patch | never, in 3 runs | 56, 56, 62 | 0 |
+
+The recorded failures were timeouts in the proxy's read queue; those of the run with 301 were not recorded. A stopped process has neither stolen time nor a run-queue wait, so the rule cannot see `SIGSTOP`.
+
+**Why the p99 did not follow.** An ejection moves only new searches. Those that the proxy has already queued stay, and 2 s of a fifth of the traffic are 4% of a window, so they still set its p99. An earlier ejection helps only if the queue grows slowly, as in the full-size run, where the proxy kept over a core. Here it kept a few percent of one.
+With the patch, the fault's first second was also usually worse. One suspect is the measurement itself: a sample of `/proc` takes 0.9 ms of CPU time, four times a second, which matters at such a share. We did not isolate that.
+
+**Open. Left to try.** Measure the patch on a quiet machine, with a proxy that keeps about 80% of the CPU time that it needs, and sample `/proc` only while reads are queued. Let an ejected proxy refuse its queued reads, so that SDKs repeat them elsewhere.
+Lengthen the ejection of a proxy that is slow again as soon as it returns, since that is when most episodes began. The patch has not run beside released nodes; it ignores proxies that report no cores.
 
 **Test.** `TestKnownBugProxyWithSlowSearchesKeepsItsClients` is an expected failure. One of nine simulated proxies reports searches of 1.4 s, and is not ejected after 3 s, either because a peer has recovered or because its probes take only 10 ms.
-`TestProxyWithSlowSearchesAndSlowProbesIsEjectedAmongSteadyPeers` passes the same check without those triggers. A fix that adds fields to the report must also set them in this test.
+`TestProxyWithSlowSearchesAndSlowProbesIsEjectedAmongSteadyPeers` passes the same check without those triggers. A fix that adds fields to the report must also set them in this test, as the patch does.
