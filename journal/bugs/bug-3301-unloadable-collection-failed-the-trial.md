@@ -6,8 +6,10 @@
 
 **Cause.** The proxy counted each refusal as a missed call of the node, and marked the node as late.
 
-**Fix.** Only a refusal for overload and a cancellation count. A cancellation does not if its read has failed in the first half of the call's time, since the client or another shard has caused it (a lead of the same tester, not reproduced on processes). A replica that does not serve blocks the permit through its shard's replica count.
+**Fix.** Only a refusal for overload and a cancellation count. A cancellation counts only if another replica has answered. The first fix also counted one in the second half of a call's time,
+and a second tester showed that searches which always exceed their client's deadline then blocked an idle node's permit for good. With the present rule that permit takes 2 s. A peer that is too slow still shows in the returned calls and the waits.
+A replica that does not serve blocks the permit through its shard's replica count.
 
-**Test.** `TestOnlySignsOfOverloadCountAsFailedCalls` and `TestCancellationCountsAsAFailedCallOnlyIfTheNodeWasSlow`.
+**Test.** `TestOnlySignsOfOverloadCountAsFailedCalls` and `TestCancellationCountsAsAFailedCallOnlyIfAnotherReplicaHasAnswered`.
 
 **Cost.** None.

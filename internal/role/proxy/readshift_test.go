@@ -160,16 +160,19 @@ func TestOnlySignsOfOverloadCountAsFailedCalls(t *testing.T) {
 	}
 }
 
-func TestCancellationCountsAsAFailedCallOnlyIfTheNodeWasSlow(t *testing.T) {
+func TestCancellationCountsAsAFailedCallOnlyIfAnotherReplicaHasAnswered(t *testing.T) {
 	frame, err := (&readcodec.Response{Error: seguepb.ReadError_READ_ERROR_CANCELED}).AppendBinary(nil)
 	require.NoError(t, err)
-	for remainingTime, expectedCount := range map[time.Duration]int{time.Hour: 0, 0: 1} {
+	for isAnswered, expectedCount := range map[bool]int{false: 0, true: 1} {
 		mocks := startNodes(t, 1)
 		reader := newTestReader(t, Config{}, makeCollection(mocks))
-		r := acquireRead(reader, &readPlan{}, readClock()+remainingTime) // finishCall releases it.
+		r := acquireRead(reader, &readPlan{}, readClock()) // finishCall releases it.
 		r.resetShards(reader.router.table.Load().byID[1])
 		node := r.route.shards[0].nodes[0]
 		c := r.addCall(node, readClock())
+		if isAnswered {
+			r.shards = r.shards[:0]
+		}
 		r.finishCalls()
 		require.NoError(t, node.finishCall(c, frame, readClock()))
 		assert.EqualValues(t, expectedCount, node.shift.failedCount.Load())
