@@ -79,3 +79,18 @@ A node with 5 cores downloaded 2 parts of 4 MiB at a time, which mostly waited f
 | A serving node, 4.6 GiB, one run | Not run; at most 107 MiB/s by arithmetic | 22.4 s until opened, or 210 MiB/s. The other collection's p99 stayed between 5.6 and 6.9 ms. |
 
 The buffers take at most 1/64 of the memory limit, and 128 MiB. Under `RLIMIT_DATA` the earlier limit applies. The rate on separate machines, whose network costs more CPU time, is not measured here.
+
+## On a shared host
+
+With loads on all cores, the worst window of `headline`, whose 12 query nodes share one machine, was 21, 60 and 59 ms against 0.6.0's 24, 39 and 35 (b312b96b, alternated). The two bad runs also had the slowest echo.
+The pauses on a saturated host last at most half of the time, and in the other half six loads ran five threads each instead of two. So a load now has half of the cores for 2 s after such a pause.
+
+Four alternated pairs on another, quieter machine, with `--baseline 10s --until finalized --tail 4s`:
+
+| | All cores (1255f168) | Half after a pause |
+| --- | --- | --- |
+| Worst window, ms | 20.9, 22.4, 17.0, 22.5 | 18.1, 15.5, 18.3, 22.6 |
+| p99 of the restart's burst second, ms | 30, 32, 24, 32 | 28, 22, 26, 29 |
+| Restart, s | 9.1, 8.8, 8.2, 10.0 | 8.8, 8.8, 9.5, 10.1 |
+
+The gain is within the noise, and the windows of 60 ms did not recur, so their cause is not shown. The rule stays because it costs no measurable time, and restores 0.7.0's bound on such a host.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,13 @@ type hostMeter struct {
 	// pauseCredit is the work's time less that of its pauses, until sampleTime.
 	pauseCredit, sampleTime time.Duration
 	isPaused                bool
+	// contentionEndTime is maxPauseCredit after the last sample that began or continued a pause.
+	contentionEndTime atomic.Int64
+}
+
+// IsHostContended reports whether background work has recently paused for the other threads of the host.
+func (s *Scheduler) IsHostContended() bool {
+	return s.ReadClock() < time.Duration(s.host.contentionEndTime.Load())
 }
 
 // SetSaturationProbe makes background work yield while isSaturated, which may be nil, is true. It must precede that work.
@@ -41,5 +49,8 @@ func (m *hostMeter) shouldPause(now time.Duration) bool {
 		m.pauseCredit = min(m.pauseCredit+min(elapsed, maxCreditStep), maxPauseCredit)
 	}
 	m.sampleTime, m.isPaused = now, m.pauseCredit > 0 && m.isSaturated()
+	if m.isPaused {
+		m.contentionEndTime.Store(int64(now + maxPauseCredit))
+	}
 	return m.isPaused
 }

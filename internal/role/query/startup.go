@@ -127,9 +127,10 @@ func (r *replica) catchUp(ctx context.Context) error {
 // isIncomplete reports whether the replica has begun to serve before it was complete, and still is not.
 func (r *replica) isIncomplete() bool { return r.caughtUp.Load() && !r.startup.complete.isReached() }
 
-// selectLoadConcurrency gives the first loads every processor while no read can arrive, and otherwise half of them.
+// selectLoadConcurrency gives the first loads every processor while no read can arrive and no other process needs
+// them, and otherwise half of them.
 func (c *component) selectLoadConcurrency() int {
-	if c.caughtUpCount.Load() > 0 {
+	if c.caughtUpCount.Load() > 0 || c.scheduler.IsHostContended() {
 		return max(c.processorCount/2, 1)
 	}
 	return c.processorCount

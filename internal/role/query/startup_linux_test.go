@@ -76,6 +76,7 @@ func TestReplicaServesBeforeItIsCompleteOnlyIfReadsWaitForIt(t *testing.T) {
 
 func TestFirstLoadHasEveryProcessorUntilAReplicaServes(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
+		f.component.scheduler.SetSaturationProbe(nil) // Other tests may saturate the host.
 		_, release := f.assignWithBlockedCopies()
 		loadingLimit, loadThreadCount := f.component.loadPool.GetLimit(), f.component.countLoadThreads()
 		release()
@@ -87,6 +88,17 @@ func TestFirstLoadHasEveryProcessorUntilAReplicaServes(t *testing.T) {
 		f.component.ApplyDirective(&seguepb.NodeDirective{})
 		time.Sleep(time.Second)
 		require.Equal(f.t, loadingLimit, f.component.loadPool.GetLimit())
+	})
+}
+
+func TestFirstLoadHasHalfOfTheProcessorsWhileOthersSaturateTheHost(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.component.scheduler.SetSaturationProbe(func() bool { return true })
+		time.Sleep(time.Second)
+		require.NoError(f.t, f.component.scheduler.NewBackground().Yield(f.t.Context()))
+		require.Equal(f.t, max(runtime.GOMAXPROCS(0)/2, 1), f.component.loadPool.GetLimit())
+		time.Sleep(3 * time.Second)
+		require.Equal(f.t, runtime.GOMAXPROCS(0), f.component.loadPool.GetLimit())
 	})
 }
 
