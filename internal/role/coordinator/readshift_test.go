@@ -103,8 +103,7 @@ func TestPermitFollowsATrialOfAboutOneSecond(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		require.Equal(c, []string{id}, c.getDirective("proxy-0").GetShiftedAddresses())
 		require.Contains(c, c.getDirective(id).GetDrainBlocker(), "being shifted")
-		// A report and a pass can have the same simulated time, and their order moves the permit by one interval.
-		require.LessOrEqual(c, c.measurePermitDelay(id), time.Second)
+		require.Less(c, c.measurePermitDelay(id), time.Second)
 		require.Empty(c, c.getDirective("proxy-0").GetShiftedAddresses())
 		require.Len(c, slices.Collect(maps.Values(c.listHolders()))[0], 2)
 	})
