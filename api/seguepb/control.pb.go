@@ -682,7 +682,11 @@ type NodeReport struct {
 	// Nodes that query or compact: memory.Usage.OwnBytes.
 	MemoryUsedBytes uint64 `protobuf:"varint,81,opt,name=memory_used_bytes,json=memoryUsedBytes,proto3" json:"memory_used_bytes,omitempty"`
 	// Proxies, while NodeDirective.shifted_addresses is not empty. A proxy before 0.8.0 shifts no reads, and omits it.
-	ReadShift     *ReadShiftReport `protobuf:"bytes,90,opt,name=read_shift,json=readShift,proto3" json:"read_shift,omitempty"`
+	ReadShift *ReadShiftReport `protobuf:"bytes,90,opt,name=read_shift,json=readShift,proto3" json:"read_shift,omitempty"`
+	// Query nodes and workers: a small write to the cache directory has not returned for several seconds.
+	IsCacheDiskStalled bool `protobuf:"varint,110,opt,name=is_cache_disk_stalled,json=isCacheDiskStalled,proto3" json:"is_cache_disk_stalled,omitempty"`
+	// Log nodes from 0.8.0 on, after their first polls of the cluster record.
+	StoreLatency  *StoreLatency `protobuf:"bytes,111,opt,name=store_latency,json=storeLatency,proto3" json:"store_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +952,75 @@ func (x *NodeReport) GetReadShift() *ReadShiftReport {
 	return nil
 }
 
+func (x *NodeReport) GetIsCacheDiskStalled() bool {
+	if x != nil {
+		return x.IsCacheDiskStalled
+	}
+	return false
+}
+
+func (x *NodeReport) GetStoreLatency() *StoreLatency {
+	if x != nil {
+		return x.StoreLatency
+	}
+	return nil
+}
+
+// The durations of a node's polls of the cluster record, which idle and busy nodes make alike.
+type StoreLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shortest of the last few.
+	LowUs uint64 `protobuf:"varint,1,opt,name=low_us,json=lowUs,proto3" json:"low_us,omitempty"`
+	// The second longest of a longer period.
+	HighUs        uint64 `protobuf:"varint,2,opt,name=high_us,json=highUs,proto3" json:"high_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLatency) Reset() {
+	*x = StoreLatency{}
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLatency) ProtoMessage() {}
+
+func (x *StoreLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLatency.ProtoReflect.Descriptor instead.
+func (*StoreLatency) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoreLatency) GetLowUs() uint64 {
+	if x != nil {
+		return x.LowUs
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetHighUs() uint64 {
+	if x != nil {
+		return x.HighUs
+	}
+	return 0
+}
+
 // What a proxy has measured while it shifts reads. The leader compares two reports.
 type ReadShiftReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -965,7 +1038,7 @@ type ReadShiftReport struct {
 
 func (x *ReadShiftReport) Reset() {
 	*x = ReadShiftReport{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1050,7 @@ func (x *ReadShiftReport) String() string {
 func (*ReadShiftReport) ProtoMessage() {}
 
 func (x *ReadShiftReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1063,7 @@ func (x *ReadShiftReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShiftReport.ProtoReflect.Descriptor instead.
 func (*ReadShiftReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadShiftReport) GetClockUs() uint64 {
@@ -1040,7 +1113,7 @@ type CallTotals struct {
 
 func (x *CallTotals) Reset() {
 	*x = CallTotals{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1125,7 @@ func (x *CallTotals) String() string {
 func (*CallTotals) ProtoMessage() {}
 
 func (x *CallTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1138,7 @@ func (x *CallTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTotals.ProtoReflect.Descriptor instead.
 func (*CallTotals) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallTotals) GetAnsweredCount() uint64 {
@@ -1124,7 +1197,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1209,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1222,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestCounts) GetTotalCount() uint64 {
@@ -1212,7 +1285,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1297,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1310,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetCollectionId() uint64 {
@@ -1386,7 +1459,7 @@ type RunningIterations struct {
 
 func (x *RunningIterations) Reset() {
 	*x = RunningIterations{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1471,7 @@ func (x *RunningIterations) String() string {
 func (*RunningIterations) ProtoMessage() {}
 
 func (x *RunningIterations) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1484,7 @@ func (x *RunningIterations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningIterations.ProtoReflect.Descriptor instead.
 func (*RunningIterations) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunningIterations) GetViews() []*RetainedView {
@@ -1439,7 +1512,7 @@ type RetainedView struct {
 
 func (x *RetainedView) Reset() {
 	*x = RetainedView{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1524,7 @@ func (x *RetainedView) String() string {
 func (*RetainedView) ProtoMessage() {}
 
 func (x *RetainedView) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1537,7 @@ func (x *RetainedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedView.ProtoReflect.Descriptor instead.
 func (*RetainedView) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainedView) GetId() uint64 {
@@ -1525,7 +1598,7 @@ type NodeDirective struct {
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1610,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1623,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1710,7 +1783,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1795,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1808,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1813,7 +1886,7 @@ type SearchHints struct {
 
 func (x *SearchHints) Reset() {
 	*x = SearchHints{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1898,7 @@ func (x *SearchHints) String() string {
 func (*SearchHints) ProtoMessage() {}
 
 func (x *SearchHints) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1911,7 @@ func (x *SearchHints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHints.ProtoReflect.Descriptor instead.
 func (*SearchHints) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchHints) GetEffortCalibration() *EffortCalibration {
@@ -1864,7 +1937,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1949,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1962,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1914,7 +1987,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1999,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2012,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -1993,7 +2066,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2078,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2091,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -2089,7 +2162,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2174,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2187,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -2199,7 +2272,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2284,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2297,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -2251,7 +2324,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2336,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2349,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -2301,7 +2374,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2386,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2399,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 type CreateCollectionRequest struct {
@@ -2344,7 +2417,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2429,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2442,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2433,7 +2506,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2518,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2531,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2512,7 +2585,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2597,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2610,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2562,7 +2635,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2647,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2660,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2630,7 +2703,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2715,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2728,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2696,7 +2769,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2781,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2794,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2741,7 +2814,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2826,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2839,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2784,7 +2857,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2869,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2882,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 type CollectionRequest struct {
@@ -2821,7 +2894,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2906,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2919,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2869,7 +2942,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2954,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2967,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -2940,7 +3013,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3025,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3038,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -3044,7 +3117,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3129,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3142,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -3125,7 +3198,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3210,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3223,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -3175,7 +3248,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3260,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3273,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -3244,7 +3317,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3329,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3342,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -3306,7 +3379,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[39]
+	mi := &file_seguepb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3391,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[39]
+	mi := &file_seguepb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3404,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{39}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -3412,7 +3485,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xd2\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xbf\x0e\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -3451,13 +3524,18 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x0erequest_counts\x18P \x01(\v2\x14.segue.RequestCountsR\rrequestCounts\x12*\n" +
 	"\x11memory_used_bytes\x18Q \x01(\x04R\x0fmemoryUsedBytes\x125\n" +
 	"\n" +
-	"read_shift\x18Z \x01(\v2\x16.segue.ReadShiftReportR\treadShift\x1aP\n" +
+	"read_shift\x18Z \x01(\v2\x16.segue.ReadShiftReportR\treadShift\x121\n" +
+	"\x15is_cache_disk_stalled\x18n \x01(\bR\x12isCacheDiskStalled\x128\n" +
+	"\rstore_latency\x18o \x01(\v2\x13.segue.StoreLatencyR\fstoreLatency\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x10\n" +
 	"\x0e_serving_coresB\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
-	"\r_bucket_errorJ\x04\b\f\x10\r\"\xa6\x02\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\">\n" +
+	"\fStoreLatency\x12\x15\n" +
+	"\x06low_us\x18\x01 \x01(\x04R\x05lowUs\x12\x17\n" +
+	"\ahigh_us\x18\x02 \x01(\x04R\x06highUs\"\xa6\x02\n" +
 	"\x0fReadShiftReport\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x04R\aclockUs\x126\n" +
 	"\x17fully_shifted_addresses\x18\x02 \x03(\tR\x15fullyShiftedAddresses\x12%\n" +
@@ -3758,7 +3836,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3770,167 +3848,169 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*VersionRange)(nil),            // 7: segue.VersionRange
 	(*NodeRegistration)(nil),        // 8: segue.NodeRegistration
 	(*NodeReport)(nil),              // 9: segue.NodeReport
-	(*ReadShiftReport)(nil),         // 10: segue.ReadShiftReport
-	(*CallTotals)(nil),              // 11: segue.CallTotals
-	(*RequestCounts)(nil),           // 12: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 13: segue.ReplicaReport
-	(*RunningIterations)(nil),       // 14: segue.RunningIterations
-	(*RetainedView)(nil),            // 15: segue.RetainedView
-	(*NodeDirective)(nil),           // 16: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 17: segue.ReplicaAssignment
-	(*SearchHints)(nil),             // 18: segue.SearchHints
-	(*FilterUses)(nil),              // 19: segue.FilterUses
-	(*FilterUse)(nil),               // 20: segue.FilterUse
-	(*Routing)(nil),                 // 21: segue.Routing
-	(*CollectionRoute)(nil),         // 22: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 23: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 24: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 25: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 26: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 27: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 28: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 29: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 30: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 31: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 32: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 33: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 34: segue.CollectionRequest
-	(*CollectionState)(nil),         // 35: segue.CollectionState
-	(*Assignment)(nil),              // 36: segue.Assignment
-	(*BucketProgress)(nil),          // 37: segue.BucketProgress
-	(*GraceTimes)(nil),              // 38: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 39: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 40: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 41: segue.DrainRecord
-	nil,                             // 42: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 43: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 44: segue.NodeReport.FilterUsesEntry
-	nil,                             // 45: segue.ReadShiftReport.CallTotalsEntry
-	nil,                             // 46: segue.RequestCounts.CallCountsEntry
-	nil,                             // 47: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 48: segue.SearchHints.FilterUsesEntry
-	nil,                             // 49: segue.Routing.AliasesEntry
-	nil,                             // 50: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 51: segue.Routing.DatabasesEntry
-	nil,                             // 52: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 53: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 54: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 55: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 56: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 57: segue.BucketProgress.SchemaChangeCountsEntry
-	nil,                             // 58: segue.GraceTimes.CollectionsEntry
-	nil,                             // 59: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 60: segue.LogReport
-	(*RecallAudit)(nil),             // 61: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 62: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 63: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 64: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 65: segue.CollectionRecord
-	(*Manifest)(nil),                // 66: segue.Manifest
-	(*PathStep)(nil),                // 67: segue.PathStep
-	(*Schema)(nil),                  // 68: segue.Schema
-	(*SchemaChange)(nil),            // 69: segue.SchemaChange
-	(*Segment)(nil),                 // 70: segue.Segment
-	(*Shard)(nil),                   // 71: segue.Shard
-	(*Database)(nil),                // 72: segue.Database
-	(Metric)(0),                     // 73: segue.Metric
+	(*StoreLatency)(nil),            // 10: segue.StoreLatency
+	(*ReadShiftReport)(nil),         // 11: segue.ReadShiftReport
+	(*CallTotals)(nil),              // 12: segue.CallTotals
+	(*RequestCounts)(nil),           // 13: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 14: segue.ReplicaReport
+	(*RunningIterations)(nil),       // 15: segue.RunningIterations
+	(*RetainedView)(nil),            // 16: segue.RetainedView
+	(*NodeDirective)(nil),           // 17: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 18: segue.ReplicaAssignment
+	(*SearchHints)(nil),             // 19: segue.SearchHints
+	(*FilterUses)(nil),              // 20: segue.FilterUses
+	(*FilterUse)(nil),               // 21: segue.FilterUse
+	(*Routing)(nil),                 // 22: segue.Routing
+	(*CollectionRoute)(nil),         // 23: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 24: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 25: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 26: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 27: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 28: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 29: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 30: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 31: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 32: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 33: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 34: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 35: segue.CollectionRequest
+	(*CollectionState)(nil),         // 36: segue.CollectionState
+	(*Assignment)(nil),              // 37: segue.Assignment
+	(*BucketProgress)(nil),          // 38: segue.BucketProgress
+	(*GraceTimes)(nil),              // 39: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 40: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 41: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 42: segue.DrainRecord
+	nil,                             // 43: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 44: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 45: segue.NodeReport.FilterUsesEntry
+	nil,                             // 46: segue.ReadShiftReport.CallTotalsEntry
+	nil,                             // 47: segue.RequestCounts.CallCountsEntry
+	nil,                             // 48: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 49: segue.SearchHints.FilterUsesEntry
+	nil,                             // 50: segue.Routing.AliasesEntry
+	nil,                             // 51: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 52: segue.Routing.DatabasesEntry
+	nil,                             // 53: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 54: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 55: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 56: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 57: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 58: segue.BucketProgress.SchemaChangeCountsEntry
+	nil,                             // 59: segue.GraceTimes.CollectionsEntry
+	nil,                             // 60: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 61: segue.LogReport
+	(*RecallAudit)(nil),             // 62: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 63: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 64: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 65: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 66: segue.CollectionRecord
+	(*Manifest)(nil),                // 67: segue.Manifest
+	(*PathStep)(nil),                // 68: segue.PathStep
+	(*Schema)(nil),                  // 69: segue.Schema
+	(*SchemaChange)(nil),            // 70: segue.SchemaChange
+	(*Segment)(nil),                 // 71: segue.Segment
+	(*Shard)(nil),                   // 72: segue.Shard
+	(*Database)(nil),                // 73: segue.Database
+	(Metric)(0),                     // 74: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
 	6,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	42, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	43, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	43, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	44, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	13, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	60, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	44, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	40, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	61, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	62, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	12, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	10, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
-	45, // 13: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
-	46, // 14: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	47, // 15: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	14, // 16: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
-	15, // 17: segue.RunningIterations.views:type_name -> segue.RetainedView
-	63, // 18: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	64, // 19: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	17, // 20: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	21, // 21: segue.NodeDirective.routing:type_name -> segue.Routing
-	62, // 22: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	65, // 23: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	66, // 24: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	19, // 25: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	62, // 26: segue.SearchHints.effort_calibration:type_name -> segue.EffortCalibration
-	48, // 27: segue.SearchHints.filter_uses:type_name -> segue.SearchHints.FilterUsesEntry
-	20, // 28: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 29: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	67, // 30: segue.FilterUse.path:type_name -> segue.PathStep
-	22, // 31: segue.Routing.collections:type_name -> segue.CollectionRoute
-	49, // 32: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	50, // 33: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	51, // 34: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	65, // 35: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	23, // 36: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	68, // 37: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	52, // 38: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	53, // 39: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	54, // 40: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	69, // 41: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 42: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	55, // 43: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	70, // 44: segue.CollectionState.segments:type_name -> segue.Segment
-	40, // 45: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	41, // 46: segue.Assignment.drains:type_name -> segue.DrainRecord
-	56, // 47: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	57, // 48: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
-	58, // 49: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	59, // 50: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	71, // 51: segue.ShardAssignment.shard:type_name -> segue.Shard
-	8,  // 52: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	7,  // 53: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 54: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	19, // 55: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	11, // 56: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
-	12, // 57: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	19, // 58: segue.SearchHints.FilterUsesEntry.value:type_name -> segue.FilterUses
-	72, // 59: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	73, // 60: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	39, // 61: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	9,  // 62: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	24, // 63: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	26, // 64: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	27, // 65: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	28, // 66: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	29, // 67: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	30, // 68: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	2,  // 69: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
-	32, // 70: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	34, // 71: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	34, // 72: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	34, // 73: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	34, // 74: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	3,  // 75: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	16, // 76: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	25, // 77: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	31, // 78: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	31, // 79: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	31, // 80: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	31, // 81: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	31, // 82: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	31, // 83: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
-	33, // 84: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	35, // 85: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	35, // 86: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	35, // 87: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	65, // 88: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	4,  // 89: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	76, // [76:90] is the sub-list for method output_type
-	62, // [62:76] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	14, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	61, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	45, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	41, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	62, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	63, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	13, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	11, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
+	10, // 13: segue.NodeReport.store_latency:type_name -> segue.StoreLatency
+	46, // 14: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
+	47, // 15: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	48, // 16: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	15, // 17: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
+	16, // 18: segue.RunningIterations.views:type_name -> segue.RetainedView
+	64, // 19: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	65, // 20: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	18, // 21: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	22, // 22: segue.NodeDirective.routing:type_name -> segue.Routing
+	63, // 23: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	66, // 24: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	67, // 25: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	20, // 26: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	63, // 27: segue.SearchHints.effort_calibration:type_name -> segue.EffortCalibration
+	49, // 28: segue.SearchHints.filter_uses:type_name -> segue.SearchHints.FilterUsesEntry
+	21, // 29: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 30: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	68, // 31: segue.FilterUse.path:type_name -> segue.PathStep
+	23, // 32: segue.Routing.collections:type_name -> segue.CollectionRoute
+	50, // 33: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	51, // 34: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	52, // 35: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	66, // 36: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	24, // 37: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	69, // 38: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	53, // 39: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	54, // 40: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	55, // 41: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	70, // 42: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 43: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	56, // 44: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	71, // 45: segue.CollectionState.segments:type_name -> segue.Segment
+	41, // 46: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	42, // 47: segue.Assignment.drains:type_name -> segue.DrainRecord
+	57, // 48: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	58, // 49: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
+	59, // 50: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	60, // 51: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	72, // 52: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 53: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 54: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 55: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	20, // 56: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	12, // 57: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
+	13, // 58: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	20, // 59: segue.SearchHints.FilterUsesEntry.value:type_name -> segue.FilterUses
+	73, // 60: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	74, // 61: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	40, // 62: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 63: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	25, // 64: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	27, // 65: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	28, // 66: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	29, // 67: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	30, // 68: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	31, // 69: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 70: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	33, // 71: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	35, // 72: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	35, // 73: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	35, // 74: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	35, // 75: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 76: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	17, // 77: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	26, // 78: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	32, // 79: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	32, // 80: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	32, // 81: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	32, // 82: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	32, // 83: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	32, // 84: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	34, // 85: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	36, // 86: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	36, // 87: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	36, // 88: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	66, // 89: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 90: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	77, // [77:91] is the sub-list for method output_type
+	63, // [63:77] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -3944,15 +4024,15 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[7].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[34].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
