@@ -44,7 +44,9 @@ var (
 type readQueue struct {
 	// backlogStart is when the queue was last empty, or 0 while it is. It is written under mutex.
 	backlogStart atomic.Int64
-	outages      outageTable
+	// weight is the part of route.readWeight that the reads of this class hold.
+	weight  atomic.Int64
+	outages outageTable
 
 	mutex        sync.Mutex
 	limit        concurrencyLimit
