@@ -133,7 +133,7 @@ func TestDrainingProxyAppliesARevocation(t *testing.T) {
 	proxy := newSecureProxy(t, bucket, Config{PublicListenAddress: "127.0.0.1:0", DrainDelay: 2 * testTimeout})
 	ctx, startDrain := context.WithCancel(t.Context())
 	defer startDrain()
-	go func() { _ = proxy.Run(ctx) }()
+	runProxy(ctx, t, proxy)
 	require.Eventually(t, proxy.listening.Load, testTimeout, time.Millisecond)
 	isRefused := func() bool {
 		_, err := proxy.guard.Authorize(t.Context(), security.EncodeToken("guest:password"), access.Login)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -217,6 +218,20 @@ func newTestEnv(t testing.TB) *node.Env {
 	env.Gate = gate.NewKeeper(env.Catalog, 1)
 	env.Gate.Observe(&seguepb.ClusterRecord{Header: &seguepb.RecordHeader{Revision: 1}, Gate: gate.New(1), LogCount: 1})
 	return env
+}
+
+// runProxy runs proxy with an etcd that refuses each connection, and returns the channel of the result.
+func runProxy(ctx context.Context, t *testing.T, proxy *component) <-chan error {
+	client, err := membership.New(membership.Config{
+		Endpoints: []string{"127.0.0.1:2379"},
+		Dial:      func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED },
+	}, proxy.env.Logger)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	proxy.env.Membership = client
+	result := make(chan error, 1)
+	go func() { result <- proxy.Run(ctx) }()
+	return result
 }
 
 // newTestReader returns a reader that is connected to every node of collection.

@@ -28,8 +28,7 @@ func TestPublicPortOpensWithRoutingAndADrainFinishesItsRequests(t *testing.T) {
 	require.NoError(t, err)
 	ctx, startDrain := context.WithCancel(t.Context())
 	defer startDrain()
-	runResult := make(chan error, 1)
-	go func() { runResult <- proxy.Run(ctx) }()
+	runResult := runProxy(ctx, t, proxy.(*component))
 	isPortClosed := func() bool {
 		connection, err := net.Dial("tcp", address)
 		return err != nil || connection.Close() != nil
