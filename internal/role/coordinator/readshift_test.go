@@ -103,7 +103,10 @@ func TestPermitFollowsATrialOfAboutOneSecond(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		require.Equal(c, []string{id}, c.getDirective("proxy-0").GetShiftedAddresses())
 		require.Contains(c, c.getDirective(id).GetDrainBlocker(), "being shifted")
-		require.Less(c, c.measurePermitDelay(id), time.Second)
+		// The order of a report and a pass with the same simulated time moves the permit by up to 60 ms.
+		delay := c.measurePermitDelay(id)
+		require.LessOrEqual(c, delay, time.Second)
+		require.GreaterOrEqual(c, delay, 900*time.Millisecond, "a trial without a wide margin needs its full window")
 		require.Empty(c, c.getDirective("proxy-0").GetShiftedAddresses())
 		require.Len(c, slices.Collect(maps.Values(c.listHolders()))[0], 2)
 	})

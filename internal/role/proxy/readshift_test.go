@@ -164,17 +164,19 @@ func TestCancellationCountsAsAFailedCallOnlyIfAnotherReplicaHasAnswered(t *testi
 	frame, err := (&readcodec.Response{Error: seguepb.ReadError_READ_ERROR_CANCELED}).AppendBinary(nil)
 	require.NoError(t, err)
 	for isAnswered, expectedCount := range map[bool]int{false: 0, true: 1} {
-		mocks := startNodes(t, 1)
-		reader := newTestReader(t, Config{}, makeCollection(mocks))
-		r := acquireRead(reader, &readPlan{}, readClock()) // finishCall releases it.
-		r.resetShards(reader.router.table.Load().byID[1])
-		node := r.route.shards[0].nodes[0]
-		c := r.addCall(node, readClock())
-		if isAnswered {
-			r.shards = r.shards[:0]
+		for _, remainingTime := range []time.Duration{0, time.Hour} {
+			mocks := startNodes(t, 1)
+			reader := newTestReader(t, Config{}, makeCollection(mocks))
+			r := acquireRead(reader, &readPlan{}, readClock()+remainingTime) // finishCall releases it.
+			r.resetShards(reader.router.table.Load().byID[1])
+			node := r.route.shards[0].nodes[0]
+			c := r.addCall(node, readClock())
+			if isAnswered {
+				r.shards = r.shards[:0]
+			}
+			r.finishCalls()
+			require.NoError(t, node.finishCall(c, frame, readClock()))
+			assert.EqualValues(t, expectedCount, node.shift.failedCount.Load())
 		}
-		r.finishCalls()
-		require.NoError(t, node.finishCall(c, frame, readClock()))
-		assert.EqualValues(t, expectedCount, node.shift.failedCount.Load())
 	}
 }
