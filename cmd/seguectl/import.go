@@ -114,7 +114,7 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 		&options.Create,
 		"create",
 		false,
-		"create the collection if it is absent, from the schema that export stored or from the first row",
+		"create the collection if it is absent, from the schema that export stored or from the first file",
 	)
 	flags.StringVar(&options.KeyField, "key-field", "", "the column of the primary key (default id)")
 	flags.StringSliceVar(
@@ -134,7 +134,8 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 		&firstKey,
 		"first-key",
 		0,
-		"number the rows of files without keys from this key; needed unless the collection is empty",
+		"number the rows of files without keys from this key; needed if the collection has rows or, except for "+
+			"npy and fvecs, exists without automatic IDs",
 	)
 	flags.BoolVar(
 		&options.Replace,
