@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,7 +112,7 @@ func TestRefusedOptionsDoNotRepeatASecret(t *testing.T) {
 func TestHelpShowsNoSecret(t *testing.T) {
 	setTokens(t, "NODE", "APPLICATION", "OPERATOR")
 	t.Setenv("SEGUE_S3_SECRET_KEY", secretMarker)
-	command := newRoleCommand(Binary{}, standaloneRole, allCapabilities)
+	command := newRoleCommand(Binary{}, standaloneRole, allCapabilities, &logQueue{output: io.Discard})
 	var output bytes.Buffer
 	command.SetOut(&output)
 	command.SetArgs([]string{"--s3-secret-key", secretMarker, "--help"})

@@ -13,12 +13,23 @@ const dialTimeout = 3 * time.Second
 
 // newDialer returns a direct dialer, or one that tunnels through the HTTP CONNECT proxy at proxyAddress.
 func newDialer(proxyAddress string) dialFunc {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	return addTunnel(newAddressDialer().dialName, proxyAddress)
+}
+
+// newEtcdDialer is newDialer, except that the next connection to a name goes to its next member. One that is paused or
+// has no quorum still accepts connections.
+func newEtcdDialer(proxyAddress string) dialFunc {
+	dialer := newAddressDialer()
+	dialer.rotatesAddresses = true
+	return addTunnel(dialer.dialName, proxyAddress)
+}
+
+func addTunnel(dial dialFunc, proxyAddress string) dialFunc {
+	if proxyAddress == "" {
+		return dial
+	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if proxyAddress == "" {
-			return dialer.DialContext(ctx, "tcp", address)
-		}
-		connection, err := dialer.DialContext(ctx, "tcp", proxyAddress)
+		connection, err := dial(ctx, proxyAddress)
 		if err != nil {
 			return nil, err
 		}

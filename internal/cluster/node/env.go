@@ -108,6 +108,8 @@ type Env struct {
 	// hasLocalCertificateFault is set by certificateMonitor.
 	hasLocalCertificateFault atomic.Bool
 	logNodeHealth            logNodeHealth
+	diskHealth               diskHealth
+	storeLatency             storeLatency
 	clockExchange            clockExchange
 }
 

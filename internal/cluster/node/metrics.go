@@ -55,6 +55,11 @@ func (p *process) registerMetrics() {
 		prometheus.GaugeOpts{Name: "segue_memory_available_bytes", Help: "What the process can still allocate."},
 		func() float64 { return float64(monitor.GetUsage().AvailableBytes) },
 	)
+	if getLineCount := p.config.GetDroppedLogLineCount; getLineCount != nil {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "segue_dropped_log_lines_total", Help: "Log lines that were dropped while standard error was blocked.",
+		}, func() float64 { return float64(getLineCount()) })
+	}
 	registerStoreMetrics(p.env.Metrics, p.store)
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	NewComponents func(env *Env) ([]Component, error)
 	// AddHTTPRoutes, if set, is called before the HTTP port opens.
 	AddHTTPRoutes func(env *Env)
+	// GetDroppedLogLineCount is optional.
+	GetDroppedLogLineCount func() uint64
 
 	ListenAddress string
 	// AdvertiseAddress is the internal port as other nodes reach it; it defaults to the listener's address.
@@ -159,7 +161,7 @@ func (p *process) createEnv(logger *slog.Logger) (err error) {
 	config := p.config
 	dial := newDialer(config.DialProxyAddress)
 	config.S3.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
-	config.Etcd.Dial = dial
+	config.Etcd.Dial = newEtcdDialer(config.DialProxyAddress)
 	if p.store, err = objstore.NewS3(config.S3); err != nil {
 		return err
 	}
@@ -331,6 +333,9 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 		return err
 	}
 	background.Go(func() { p.env.Cache.WatchFiles(ctx) })
+	if p.env.usesCacheDisk() {
+		background.Go(func() { p.env.diskHealth.runProbes(ctx, p.env.Cache.ProbeDisk) })
+	}
 	components, err := p.config.NewComponents(p.env)
 	if err != nil {
 		return err

@@ -90,7 +90,7 @@ func (r *Runner) startPrefetches(task *seguepb.Task, request *seguepb.PrefetchRe
 	startTime := time.Now()
 	for _, replica := range replicas {
 		target := r.Pool.Nodes[replica.NodeID]
-		if !r.Pool.isResponsive(target) {
+		if !r.Pool.isResponsive(target) || hasStalledDisk(target) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(r.cluster.Context, taskTimeout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/placement"
 )
 
@@ -23,6 +24,9 @@ const (
 func (n *nodeState) describeFault() string {
 	if bucketError := n.report.GetBucketError(); bucketError != "" {
 		return "cannot use the bucket: " + bucketError
+	}
+	if n.report.GetIsCacheDiskStalled() {
+		return fmt.Sprintf("its cache disk has not completed a write for over %s", node.DiskStallTimeout)
 	}
 	if n.port.IsUnreachable() {
 		return "the leader cannot connect to " + n.registration.GetAddress()
