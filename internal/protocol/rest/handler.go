@@ -227,7 +227,8 @@ func (h *Handler) executeCall(c *call, writer http.ResponseWriter, request *http
 	if err != nil {
 		return nil, err
 	}
-	return target.handle(ctx, c)
+	writeMembers, err := target.handle(ctx, c)
+	return writeMembers, explainInterruption(ctx, target.method, err)
 }
 
 // forwardHeaders returns the context of request, with the headers that identify a write as its gRPC metadata.

@@ -9,6 +9,7 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/protocol/rest"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// minIsolationCheckCount consecutive checks let a process that was paused reach its servers again.
 	minIsolationCheckCount = 4
 	listingPollInterval    = time.Second
+	// isolatedCallTimeout is how long a REST call may run in a lasting isolation. Some reads need no other node than
+	// their replicas, and an outage can isolate every proxy.
+	isolatedCallTimeout = 5 * time.Second
 )
 
 // isIsolated reports whether the proxy reaches neither a log owner nor etcd, or has routes that the leader has
@@ -56,15 +60,41 @@ func (v *routeValidity) pollListing(
 
 // watchIsolation calls closeConnections once in each isolation, at least drainDelay after /readyz has begun to fail.
 // The calls in progress would otherwise wait for their timeouts, while an SDK repeats an interrupted one through
-// another proxy. It returns when ctx ends.
-func watchIsolation(ctx context.Context, isIsolated func() bool, drainDelay time.Duration, closeConnections func()) {
+// another proxy. isLasting is set from then until the isolation ends. It returns when ctx ends.
+func watchIsolation(
+	ctx context.Context,
+	isIsolated func() bool,
+	drainDelay time.Duration,
+	isLasting *atomic.Bool,
+	closeConnections func(),
+) {
+	defer isLasting.Store(false)
 	requiredCount := minIsolationCheckCount + int(drainDelay/isolationCheckInterval)
 	for checkCount := 0; syncutil.Sleep(ctx, isolationCheckInterval); {
 		if checkCount++; !isIsolated() {
 			checkCount = 0
 		}
+		isLasting.Store(checkCount >= requiredCount)
 		if checkCount == requiredCount {
 			closeConnections()
 		}
+	}
+}
+
+// withIsolationTimeout returns the context of a REST call, which ends with rest.ErrIsolated once the call has run for
+// isolatedCallTimeout and isLasting is set. A closed connection would not tell its client whether it may repeat the call.
+func withIsolationTimeout(ctx context.Context, isLasting *atomic.Bool) (_ context.Context, finish func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(isolatedCallTimeout, func() {
+		for !isLasting.Load() {
+			if !syncutil.Sleep(ctx, isolationCheckInterval) {
+				return
+			}
+		}
+		cancel(rest.ErrIsolated)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
 	}
 }

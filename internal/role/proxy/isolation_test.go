@@ -18,7 +18,7 @@ func TestConnectionsAreClosedOnceInEachLastingIsolation(t *testing.T) {
 		const drainDelay = 2 * time.Second
 		var isIsolated atomic.Bool
 		var closeCount atomic.Int64
-		go watchIsolation(t.Context(), isIsolated.Load, drainDelay, func() { closeCount.Add(1) })
+		go watchIsolation(t.Context(), isIsolated.Load, drainDelay, new(atomic.Bool), func() { closeCount.Add(1) })
 		for _, step := range []struct {
 			duration      time.Duration
 			expectedCount int64
