@@ -133,6 +133,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [One rollout procedure for every platform](control/rollout.md)
 - [Added fields, partitions and TTL](control/schema-changes.md)
 - [Slow machines](control/slow-machines.md)
+- [Nodes that run and do no work](control/stalled-nodes.md)
 - [Throttle](control/throttle.md)
 - [What a conversion waits for](control/conversion-speed.md)
 - [Undrop](control/undrop.md)

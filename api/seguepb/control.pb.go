@@ -685,7 +685,7 @@ type NodeReport struct {
 	ReadShift *ReadShiftReport `protobuf:"bytes,90,opt,name=read_shift,json=readShift,proto3" json:"read_shift,omitempty"`
 	// Query nodes and workers: a small write to the cache directory has not returned for several seconds.
 	IsCacheDiskStalled bool `protobuf:"varint,110,opt,name=is_cache_disk_stalled,json=isCacheDiskStalled,proto3" json:"is_cache_disk_stalled,omitempty"`
-	// Log nodes from 0.8.0 on, after their first polls of the cluster record.
+	// Log nodes and proxies from 0.8.0 on, after their first polls of the cluster record.
 	StoreLatency  *StoreLatency `protobuf:"bytes,111,opt,name=store_latency,json=storeLatency,proto3" json:"store_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

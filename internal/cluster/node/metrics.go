@@ -57,7 +57,8 @@ func (p *process) registerMetrics() {
 	)
 	if getLineCount := p.config.GetDroppedLogLineCount; getLineCount != nil {
 		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "segue_dropped_log_lines_total", Help: "Log lines that were dropped while standard error was blocked.",
+			Name: "segue_dropped_log_lines_total",
+			Help: "Log lines that were dropped while standard error was blocked.",
 		}, func() float64 { return float64(getLineCount()) })
 	}
 	registerStoreMetrics(p.env.Metrics, p.store)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	slowMargin = 20 * time.Millisecond
 	// EjectionDuration is how long a node stays ejected after it was last slow. Without its work it may only look fast.
 	EjectionDuration = 30 * time.Second
+	// An ejection that begins within relapseTimeout after the last one lasts twice as long, up to maxRelapseCount times.
+	relapseTimeout  = time.Minute
+	maxRelapseCount = 3
 	// minNoisySlowDuration is how long a node must stay slow if a peer has recovered within EjectionDuration. Short
 	// delays of several nodes are noise, and end before a handover would.
 	minNoisySlowDuration = 5 * time.Second
@@ -30,6 +35,17 @@ type Latency struct {
 	slowStartTime, recoveryTime time.Time
 	// ejectionTime is when the ejection was last renewed, and zero without one.
 	ejectionTime time.Time
+	// ejectionDelay is the result of getDelay at ejectionTime, and readmissionTime is when the last ejection ended.
+	ejectionDelay   time.Duration
+	readmissionTime time.Time
+	relapseCount    int
+
+	// store is nil unless the process is judged by it.
+	store      *seguepb.StoreLatency
+	storeDelay time.Duration
+	// excusedDelay is the delay that the node's logs explain. isExcused is set while only that keeps it from being slow.
+	excusedDelay time.Duration
+	isExcused    bool
 }
 
 // BeginProbe reports whether no probe is running. The caller must then pass the result of one to RecordProbe.
@@ -50,20 +66,36 @@ func (l *Latency) RecordProbe(duration time.Duration, isAnswered bool) {
 
 // GetLatency returns the second lowest sample, so that neither a pause nor one fast response changes it. It returns 0
 // until the window is full.
-func (l *Latency) GetLatency() time.Duration {
+func (l *Latency) GetLatency() time.Duration { return l.getSortedSample(1) }
+
+// GetMedianLatency is for the observer of EjectSlowNodes. A common delay raises it sooner than GetLatency, and for longer.
+func (l *Latency) GetMedianLatency() time.Duration { return l.getSortedSample(latencySampleCount / 2) }
+
+func (l *Latency) getSortedSample(index int) time.Duration {
 	if l.sampleCount < latencySampleCount {
 		return 0
 	}
 	samples := l.samples
 	slices.Sort(samples[:])
-	return samples[1]
+	return samples[index]
+}
+
+func (l *Latency) getDelay() time.Duration { return max(l.GetLatency(), l.storeDelay) }
+
+// GetEjectionDuration returns how long the node stays ejected after it was last slow.
+func (l *Latency) GetEjectionDuration() time.Duration { return EjectionDuration << l.relapseCount }
+
+func isMuchSlower(latency, median time.Duration) bool {
+	return latency > max(slowFactor*median, median+slowMargin)
 }
 
 // IsEjected reports whether the node should hand its clients or logs to its peers.
 func (l *Latency) IsEjected() bool { return !l.ejectionTime.IsZero() }
 
 // Readmit ends the ejection of a node that is no longer passed to EjectSlowNodes.
-func (l *Latency) Readmit() { l.ejectionTime, l.slowStartTime = time.Time{}, time.Time{} }
+func (l *Latency) Readmit() {
+	l.ejectionTime, l.slowStartTime, l.excusedDelay, l.isExcused = time.Time{}, time.Time{}, 0, false
+}
 
 func (l *Latency) recordComparison(isSlow bool, now time.Time) {
 	switch wasSlow := !l.slowStartTime.IsZero(); {
@@ -84,15 +116,28 @@ func (l *Latency) countRecentRecoveries(now time.Time) int {
 // getEjectionRank lets an ejected node stay ejected unless another one is slowFactor times slower.
 func (l *Latency) getEjectionRank() time.Duration {
 	if l.IsEjected() {
-		return slowFactor * l.GetLatency()
+		return slowFactor * l.getDelay()
 	}
-	return l.GetLatency()
+	return l.getDelay()
 }
 
-// EjectSlowNodes ejects the slowest of peers, which are the running nodes of one role.
+// recordEjectionChange follows the start and the end of each ejection.
+func (l *Latency) recordEjectionChange(now time.Time) {
+	switch {
+	case !l.IsEjected():
+		l.readmissionTime = now
+	case now.Sub(l.readmissionTime) < relapseTimeout:
+		l.relapseCount = min(l.relapseCount+1, maxRelapseCount)
+	default:
+		l.relapseCount = 0
+	}
+}
+
+// EjectSlowNodes ejects the slowest of peers, which are the running nodes of one role. observerLatency is the leader's
+// round trip to etcd. If the leader's own network is slow, only the nodes of its host look fast, and they are no standard.
 //
 // Invariant: fewer than half of peers are ejected, or one of two.
-func EjectSlowNodes(peers []*Latency, now time.Time) {
+func EjectSlowNodes(peers []*Latency, observerLatency time.Duration, now time.Time) {
 	measured := slices.DeleteFunc(slices.Clone(peers), func(peer *Latency) bool {
 		return peer.sampleCount < latencySampleCount
 	})
@@ -103,10 +148,14 @@ func EjectSlowNodes(peers []*Latency, now time.Time) {
 		return cmp.Compare(right.GetLatency(), left.GetLatency())
 	})
 	// Of two middle values this is the lower one, so it is never that of a slow node.
-	median := measured[len(measured)/2].GetLatency()
-	recoveredCount := 0
+	median := max(measured[len(measured)/2].GetLatency(), observerLatency)
+	compareStoreLatencies(measured)
+	recoveredCount, wasEjected := 0, map[*Latency]bool{}
 	for _, peer := range measured {
-		peer.recordComparison(peer.GetLatency() > max(slowFactor*median, median+slowMargin), now)
+		isSlow := isMuchSlower(peer.GetLatency(), median) || peer.storeDelay > 0
+		peer.isExcused, peer.excusedDelay = isSlow && peer.getDelay() <= peer.excusedDelay, 0
+		peer.recordComparison(isSlow && !peer.isExcused, now)
+		wasEjected[peer] = peer.IsEjected()
 		recoveredCount += peer.countRecentRecoveries(now)
 	}
 	slices.SortStableFunc(measured, func(left, right *Latency) int {
@@ -115,7 +164,7 @@ func EjectSlowNodes(peers []*Latency, now time.Time) {
 	for _, peer := range measured {
 		isNoisy := recoveredCount > peer.countRecentRecoveries(now)
 		if !peer.slowStartTime.IsZero() && (!isNoisy || now.Sub(peer.slowStartTime) >= minNoisySlowDuration) {
-			peer.ejectionTime = now
+			peer.ejectionTime, peer.ejectionDelay = now, peer.getDelay()
 		}
 	}
 	slices.SortStableFunc(measured, func(left, right *Latency) int {
@@ -123,8 +172,11 @@ func EjectSlowNodes(peers []*Latency, now time.Time) {
 	})
 	maxEjectedCount := max((len(peers)-1)/2, min(len(peers)-1, 1))
 	for index, peer := range measured {
-		if index >= maxEjectedCount || now.Sub(peer.ejectionTime) >= EjectionDuration {
+		if index >= maxEjectedCount || now.Sub(peer.ejectionTime) >= peer.GetEjectionDuration() {
 			peer.ejectionTime = time.Time{}
+		}
+		if peer.IsEjected() != wasEjected[peer] {
+			peer.recordEjectionChange(now)
 		}
 	}
 }

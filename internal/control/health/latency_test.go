@@ -16,7 +16,7 @@ func recordSamples(latency *Latency, count, milliseconds int) {
 }
 
 func listEjected(peers []*Latency, now time.Time) (indexes []int) {
-	EjectSlowNodes(peers, now)
+	EjectSlowNodes(peers, 0, now)
 	for index, peer := range peers {
 		if peer.IsEjected() {
 			indexes = append(indexes, index)

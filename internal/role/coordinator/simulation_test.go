@@ -55,6 +55,8 @@ type testCluster struct {
 	etcdDown    bool
 	etcdFull    bool
 	barrierLogs []uint32
+	// etcdReadDelay is the duration of GetValue.
+	etcdReadDelay time.Duration
 	// nextWinnerID, if set, wins the next election.
 	nextWinnerID string
 	// unreachableAddress accepts no connection.
@@ -141,6 +143,9 @@ func (c *testCluster) ListNodes(context.Context) ([]*seguepb.NodeRegistration, e
 
 // GetValue implements registry.
 func (c *testCluster) GetValue(_ context.Context, name string) ([]byte, error) {
+	var delay time.Duration
+	c.runLocked(func() { delay = c.etcdReadDelay })
+	time.Sleep(delay)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.etcdDown {

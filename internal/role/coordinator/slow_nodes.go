@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,10 +17,11 @@ func (n *nodeState) isUnhedged() bool {
 	return n.hasCapability(placement.CapabilityProxy) || n.hasCapability(placement.CapabilityLog)
 }
 
-// probeLatencies measures the round trip to each proxy and log node until the term ends.
+// probeLatencies measures the round trip to each proxy and log node, and to etcd, until the term ends.
 func (t *term) probeLatencies() {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(t.probeEtcdLatency)
 	for syncutil.Sleep(t.ctx, health.LatencyProbeInterval) {
 		for node, address := range t.scheduler.beginLatencyProbes() {
 			running.Go(func() {
@@ -27,9 +29,25 @@ func (t *term) probeLatencies() {
 				defer cancel()
 				startTime := time.Now()
 				isAnswered := t.canReachPort(ctx, address)
-				t.scheduler.recordLatencyProbe(node, time.Since(startTime), isAnswered)
+				t.scheduler.recordLatencyProbe(&node.latency, time.Since(startTime), isAnswered)
 			})
 		}
+	}
+}
+
+// probeEtcdLatency times linearizable reads, which leave the leader's host even if that has a member of etcd.
+func (t *term) probeEtcdLatency() {
+	ticker := time.NewTicker(health.LatencyProbeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		startTime := time.Now()
+		_, err := t.registry.GetValue(t.ctx, writeProbeValueName)
+		t.scheduler.recordLatencyProbe(&t.scheduler.etcdLatency, time.Since(startTime), err == nil)
 	}
 }
 
@@ -45,18 +63,31 @@ func (s *scheduler) beginLatencyProbes() map[*nodeState]string {
 	return addresses
 }
 
-func (s *scheduler) recordLatencyProbe(node *nodeState, duration time.Duration, isAnswered bool) {
+func (s *scheduler) recordLatencyProbe(latency *health.Latency, duration time.Duration, isAnswered bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	node.latency.RecordProbe(duration, isAnswered)
+	latency.RecordProbe(duration, isAnswered)
 }
 
 // ejectSlowNodesLocked compares the proxies with each other, and the other log nodes. It must follow the grants of a
 // pass, because a permit can leave an ejected node as the last one. It marks the ejected ones in nodes.
 func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) {
 	var proxies, logNodes []*health.Latency
+	etcdLatency := s.etcdLatency.GetMedianLatency()
+	for log := range s.logs {
+		if owner := s.nodes[s.logs[log].ownerID]; owner != nil {
+			s.logs[log].load.ExcuseOwner(&owner.latency, now)
+		}
+	}
 	for _, id := range s.nodeIDs {
-		switch node := s.nodes[id]; {
+		node := s.nodes[id]
+		// A proxy's clients do not wait for the store, but its latency shows a slow network that the leader shares.
+		if node.hasCapability(placement.CapabilityLog) || health.IsObserverSlow(etcdLatency) {
+			node.latency.RecordStoreLatency(node.report.GetStoreLatency())
+		} else {
+			node.latency.RecordStoreLatency(nil)
+		}
+		switch {
 		case !node.live || node.permit.IsGranted() || !node.report.GetReady() || !node.isUnhedged():
 			node.latency.Readmit()
 		case node.hasCapability(placement.CapabilityProxy):
@@ -65,8 +96,8 @@ func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) 
 			logNodes = append(logNodes, &node.latency)
 		}
 	}
-	health.EjectSlowNodes(proxies, now)
-	health.EjectSlowNodes(logNodes, now)
+	health.EjectSlowNodes(proxies, etcdLatency, now)
+	health.EjectSlowNodes(logNodes, etcdLatency, now)
 	for index := range nodes {
 		node := s.nodes[nodes[index].ID]
 		nodes[index].IsEjected = node.latency.IsEjected()
@@ -77,6 +108,8 @@ func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) 
 				nodes[index].ID,
 				"latency",
 				node.latency.GetLatency().String(),
+				"cause",
+				node.describeDelay(),
 			)
 		}
 		node.wasEjected = node.latency.IsEjected()
@@ -88,6 +121,20 @@ func (n *nodeState) describeEjection() string {
 	if !n.latency.IsEjected() {
 		return ""
 	}
-	return fmt.Sprintf("was much slower than its peers within the last %s, so it hands over its clients and logs; "+
-		"its round trip takes %s", health.EjectionDuration, n.latency.GetLatency().Round(time.Millisecond))
+	return fmt.Sprintf("was much slower than its peers within the last %s, so it hands over its clients and logs; %s",
+		n.latency.GetEjectionDuration(), n.describeDelay())
+}
+
+func (n *nodeState) describeDelay() string {
+	if delay := n.latency.GetStoreDelay(); delay > 0 {
+		return fmt.Sprintf("its requests to the bucket take %s", delay.Round(time.Millisecond))
+	}
+	return fmt.Sprintf("its round trip takes %s", n.latency.GetLatency().Round(time.Millisecond))
+}
+
+// isBalancingMove reports whether a log that leaves ownerID does so only for balance.
+func isBalancingMove(nodes []placement.Node, ownerID string) bool {
+	return slices.ContainsFunc(nodes, func(node placement.Node) bool {
+		return node.ID == ownerID && node.IsAvailable() && !node.IsEjected
+	})
 }
