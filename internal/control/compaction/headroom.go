@@ -47,15 +47,27 @@ func (t *Task) countEntries() (rowCount, tombstoneCount uint64) {
 	return rowCount, countTombstones(t.Inputs.GetTombstoneFiles())
 }
 
+func (t *Task) countPaddingBytes(collectionSchema *seguepb.Schema) (byteCount uint64) {
+	if t.MergeTombstones != nil {
+		return 0
+	}
+	for _, segment := range t.Inputs.GetSegments() {
+		rowBytes := schema.CountPaddingBytes(schema.ListPaddedFields(collectionSchema, segment))
+		byteCount += segment.GetRowCount() * uint64(rowBytes)
+	}
+	return byteCount
+}
+
 // estimateSegmentBytes returns the size of one output with its indexes, which targetBytes does not count.
 func (t *Task) estimateSegmentBytes(targetBytes uint64) uint64 {
-	var dataBytes uint64
+	dataBytes := t.paddingBytes
 	for _, segment := range t.Inputs.GetSegments() {
 		for _, file := range segment.GetFiles() {
 			dataBytes += file.GetSizeBytes()
 		}
 	}
-	return uint64(float64(t.InputBytes) * float64(targetBytes) / float64(max(dataBytes, targetBytes, 1)))
+	outputBytes := t.InputBytes + t.paddingBytes
+	return uint64(float64(outputBytes) * float64(targetBytes) / float64(max(dataBytes, targetBytes, 1)))
 }
 
 // EstimateWorkerDemand returns what the task takes on its worker, if it divides TargetSegmentBytes by segmentDivisor.
@@ -89,6 +101,7 @@ func (s Shard) EstimateReplicaDemand(task *Task) Demand {
 		rowCount, shardRowCount = 0, 0
 	}
 	replica := Demand{MemoryBytes: (rowCount + tombstoneCount) * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
+	replica.DiskBytes += task.paddingBytes
 	for _, field := range s.Collection.GetSchema().GetFields() {
 		if dimension := int(field.GetDimension()); dimension > 0 {
 			replica.MemoryBytes += uint64(

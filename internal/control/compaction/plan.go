@@ -111,6 +111,8 @@ type Task struct {
 
 	// liveFraction is the mean of the input segments of a rewrite.
 	liveFraction float64
+	// paddingBytes is the size of the added fields that the outputs have and the inputs lack.
+	paddingBytes uint64
 }
 
 // ListInputIDs returns the IDs of the inputs that the task replaces.
@@ -195,6 +197,7 @@ func (p *planner) isMergeable(segment *seguepb.Segment) bool {
 func (p *planner) addTask(task *Task) {
 	task.Inputs.FlushSequence = p.Manifest.GetContents().GetFlushSequence()
 	task.TargetSegmentBytes = p.targetBytes
+	task.paddingBytes = task.countPaddingBytes(p.Collection.GetSchema())
 	memoryBytes := task.EstimateWorkerDemand(MaxSegmentDivisor).MemoryBytes
 	if p.MaxMemoryBytes > 0 && memoryBytes > p.MaxMemoryBytes && task.Trigger != TriggerConversion {
 		p.hasExcludedTask = true

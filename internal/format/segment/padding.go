@@ -33,14 +33,14 @@ type paddedReader struct {
 
 func (r paddedReader) ReadColumn(fieldID uint32) (column.Column, error) {
 	if field := schema.FindField(r.missing, fieldID); field != nil {
-		return schema.NewPadding(field, r.RowCount())
+		return schema.NewPadding(field, r.RowCount()), nil
 	}
 	return r.Reader.ReadColumn(fieldID)
 }
 
 func (r paddedReader) ReadColumnInto(scratch Scratch, fieldID uint32) (column.Column, error) {
 	if field := schema.FindField(r.missing, fieldID); field != nil {
-		return schema.NewPadding(field, r.RowCount())
+		return schema.NewPadding(field, r.RowCount()), nil
 	}
 	return r.Reader.ReadColumnInto(scratch, fieldID)
 }

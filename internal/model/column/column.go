@@ -41,21 +41,31 @@ type Column struct {
 	Offsets []uint32
 	// Nulls is empty if no row is null; otherwise Nulls[i] != 0 marks row i as null.
 	Nulls []byte
+	// RepeatCount is the number of rows after the first that equal it and are not stored. Data, Offsets and Nulls are
+	// indexed by GetStoredRow. It lets an added field take no memory for the rows that precede it. Such a column must be
+	// copied by Select or AppendRow before it is encoded.
+	RepeatCount int
 }
 
 // Len returns the row count.
-func (c *Column) Len() int {
+func (c *Column) Len() int { return c.countStoredRows() + c.RepeatCount }
+
+func (c *Column) countStoredRows() int {
 	if c.Width > 0 {
 		return len(c.Data) / c.Width
 	}
 	return max(len(c.Offsets)-1, 0)
 }
 
+// GetStoredRow returns the index of row in Data, Offsets and Nulls.
+func (c *Column) GetStoredRow(row int) int { return max(row-c.RepeatCount, 0) }
+
 // IsNull reports whether row is null.
-func (c *Column) IsNull(row int) bool { return len(c.Nulls) > 0 && c.Nulls[row] != 0 }
+func (c *Column) IsNull(row int) bool { return len(c.Nulls) > 0 && c.Nulls[c.GetStoredRow(row)] != 0 }
 
 // Bytes returns the encoding of row without copying it.
 func (c *Column) Bytes(row int) []byte {
+	row = c.GetStoredRow(row)
 	if c.Width > 0 {
 		return c.Data[row*c.Width : (row+1)*c.Width]
 	}
@@ -63,10 +73,18 @@ func (c *Column) Bytes(row int) []byte {
 	return c.Data[min(c.Offsets[row]+c.PrefixBytes, end):end]
 }
 
-// CountValueBytes returns the size of Data without the prefixes.
+// CountRepeatedBytes returns the size of the values that RepeatCount keeps out of Data.
+func (c *Column) CountRepeatedBytes() int {
+	if c.RepeatCount == 0 {
+		return 0
+	}
+	return c.RepeatCount * len(c.Bytes(0))
+}
+
+// CountValueBytes returns the size of the values of all rows.
 func (c *Column) CountValueBytes() int {
 	if c.PrefixBytes == 0 {
-		return len(c.Data)
+		return len(c.Data) + c.CountRepeatedBytes()
 	}
 	valueCount := c.Len()
 	if len(c.Nulls) > 0 {
@@ -76,7 +94,9 @@ func (c *Column) CountValueBytes() int {
 }
 
 // Int64 returns row of an integer column.
-func (c *Column) Int64(row int) int64 { return int64(binary.LittleEndian.Uint64(c.Data[row*8:])) }
+func (c *Column) Int64(row int) int64 {
+	return int64(binary.LittleEndian.Uint64(c.Data[c.GetStoredRow(row)*8:]))
+}
 
 // Float64 returns row of a float or double column.
 func (c *Column) Float64(row int) float64 { return math.Float64frombits(uint64(c.Int64(row))) }
@@ -119,7 +139,7 @@ func (c *Column) AppendFloat64(value float64) { c.AppendInt64(int64(math.Float64
 func (c *Column) AppendNull() {
 	c.Append(make([]byte, c.Width))
 	if len(c.Nulls) == 0 {
-		c.Nulls = make([]byte, c.Len())
+		c.Nulls = make([]byte, c.countStoredRows())
 	}
 	c.Nulls[len(c.Nulls)-1] = 1
 }
@@ -131,6 +151,22 @@ func (c *Column) AppendRow(source *Column, row int) {
 		return
 	}
 	c.Append(source.Bytes(row))
+}
+
+// RepeatsRow reports whether every row of c equals row of source, and at most one of them is stored.
+func (c *Column) RepeatsRow(source *Column, row int) bool {
+	storedCount := c.countStoredRows()
+	return storedCount == 0 ||
+		storedCount == 1 && c.IsNull(0) == source.IsNull(row) && bytes.Equal(c.Bytes(0), source.Bytes(row))
+}
+
+// AppendCompressed is AppendRow that raises RepeatCount for as long as all rows are equal.
+func (c *Column) AppendCompressed(source *Column, row int) {
+	if c.countStoredRows() > 0 && c.RepeatsRow(source, row) {
+		c.RepeatCount++
+		return
+	}
+	c.AppendRow(source, row)
 }
 
 // Select returns a copy of the given rows, in the given order.
@@ -153,7 +189,7 @@ func (c *Column) Validate(rowCount int) error {
 			rowCount,
 		)
 	}
-	if len(c.Nulls) != 0 && len(c.Nulls) != rowCount {
+	if len(c.Nulls) != 0 && len(c.Nulls) != rowCount-c.RepeatCount {
 		return fmt.Errorf("field %d: %d null flags for %d rows", c.FieldID, len(c.Nulls), rowCount)
 	}
 	previous := uint32(0)

@@ -3,10 +3,6 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
-	"sync"
-	"unsafe"
-	"weak"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/column"
@@ -15,22 +11,19 @@ import (
 // EncodeInt64 returns the column encoding of an integer.
 func EncodeInt64(value int64) []byte { return binary.LittleEndian.AppendUint64(nil, uint64(value)) }
 
-// NewPadding returns the values of an added field in rowCount rows that were stored without it. The column is read-only.
-// All paddings of one value share their memory, so a field costs a node as much as its largest segment needs.
-func NewPadding(field *seguepb.Field, rowCount int) (column.Column, error) {
-	padding, value := NewColumn(field), field.GetDefaultValue()
-	if rowCount*len(value) > column.MaxDataBytes {
-		return padding, fmt.Errorf("field %d: %d default values of %d bytes exceed the limit of %d bytes",
-			field.GetId(), rowCount, len(value), column.MaxDataBytes)
+// NewPadding returns the values of an added field in rowCount rows that were stored without it. It stores one of them.
+func NewPadding(field *seguepb.Field, rowCount int) column.Column {
+	padding := NewColumn(field)
+	if rowCount == 0 {
+		return padding
 	}
 	if field.DefaultValue == nil {
-		value, padding.Nulls = make([]byte, padding.Width), repeatValue([]byte{1}, rowCount)
+		padding.AppendNull()
+	} else {
+		padding.Append(field.GetDefaultValue())
 	}
-	padding.Data = repeatValue(value, rowCount)
-	if padding.Width == 0 {
-		padding.Offsets = listMultiples(len(value), rowCount+1)
-	}
-	return padding, nil
+	padding.RepeatCount = rowCount - 1
+	return padding
 }
 
 // IsPaddingValue reports whether field has this value in a row that omits it.
@@ -40,55 +33,29 @@ func IsPaddingValue(field *seguepb.Field, value []byte, isNull bool) bool {
 
 // AppendPadding returns rows, which has a prefix of the columns of NewBatch, with all of them. It may modify the array
 // of rows.
-func AppendPadding(schema *seguepb.Schema, rows column.Batch, rowCount int) (column.Batch, error) {
+func AppendPadding(schema *seguepb.Schema, rows column.Batch, rowCount int) column.Batch {
 	// An added field follows the primary key, so its column has the index of the field.
 	for _, field := range schema.GetFields()[len(rows):] {
-		padding, err := NewPadding(field, rowCount)
-		if err != nil {
-			return nil, err
+		rows = append(rows, NewPadding(field, rowCount))
+	}
+	return rows
+}
+
+// ListPaddedFields returns the fields that were added after stored was written.
+func ListPaddedFields(schema *seguepb.Schema, stored *seguepb.Segment) []*seguepb.Field {
+	fields := schema.GetFields()
+	return fields[min(CountOriginalFields(schema)+int(stored.GetAddedFieldCount()), len(fields)):]
+}
+
+// CountPaddingBytes returns the size of a row's paddings in fields, once they are stored.
+func CountPaddingBytes(fields []*seguepb.Field) (byteCount int) {
+	const offsetBytes = 4
+	for _, field := range fields {
+		if width := NewColumn(field).Width; width > 0 {
+			byteCount += width
+		} else {
+			byteCount += offsetBytes + len(field.GetDefaultValue())
 		}
-		rows = append(rows, padding)
 	}
-	return rows, nil
-}
-
-func repeatValue(value []byte, count int) []byte {
-	return acquireSharedArray(string(value), count*len(value), func() []byte { return bytes.Repeat(value, count) })
-}
-
-func listMultiples(factor, count int) []uint32 {
-	return column.Cast[uint32](acquireSharedArray(factor, 4*count, func() []byte {
-		multiples := make([]uint32, count)
-		for index := range multiples {
-			multiples[index] = uint32(index * factor)
-		}
-		return column.Cast[byte](multiples)
-	}))
-}
-
-// sharedArrays holds, without keeping it alive, the longest array that was built for each key.
-var sharedArrays = struct {
-	sync.Mutex
-	byKey map[any]sharedArray
-}{byKey: map[any]sharedArray{}}
-
-type sharedArray struct {
-	start     weak.Pointer[byte]
-	sizeBytes int
-}
-
-// acquireSharedArray returns a prefix of the array of key if that is long enough, and otherwise the result of build.
-func acquireSharedArray(key any, sizeBytes int, build func() []byte) []byte {
-	if sizeBytes == 0 {
-		return nil
-	}
-	sharedArrays.Lock()
-	defer sharedArrays.Unlock()
-	known := sharedArrays.byKey[key]
-	if start := known.start.Value(); start != nil && known.sizeBytes >= sizeBytes {
-		return unsafe.Slice(start, sizeBytes)
-	}
-	built := build()
-	sharedArrays.byKey[key] = sharedArray{weak.Make(&built[0]), sizeBytes}
-	return built[:sizeBytes:sizeBytes]
+	return byteCount
 }

@@ -164,10 +164,10 @@ func (e *executor) locateHits(rows []storedRow, hits []ivf.Hit) []storedRow {
 		for _, columnIndex := range e.outputs {
 			values := &part.Table.Columns[columnIndex]
 			if len(values.Offsets) > 0 {
-				simd.PrefetchValue(&values.Offsets[row])
+				simd.PrefetchValue(&values.Offsets[values.GetStoredRow(row)])
 			}
 			if len(values.Nulls) > 0 {
-				simd.PrefetchValue(&values.Nulls[row])
+				simd.PrefetchValue(&values.Nulls[values.GetStoredRow(row)])
 			}
 		}
 	}

@@ -28,7 +28,10 @@ func (r *Replica) ApplyDefinition(collection *seguepb.CollectionRecord) error {
 		return nil
 	}
 	if r.state != nil {
-		if err := r.runGuarded(func() error { return r.state.applyDefinition(collection) }); err != nil {
+		if err := r.runGuarded(func() error {
+			r.state.applyDefinition(collection)
+			return nil
+		}); err != nil {
 			return err
 		}
 		r.publishLocked()
@@ -49,72 +52,51 @@ func (r *Replica) GetSchemaEpoch() uint64 {
 func (v *View) GetRemovalRevision() uint64 { return v.definition.GetRowRemoval().GetRevision() }
 
 // applyDefinition requires Replica.mutex.
-func (s *state) applyDefinition(definition *seguepb.CollectionRecord) (err error) {
+func (s *state) applyDefinition(definition *seguepb.CollectionRecord) {
 	if !isNewerDefinition(definition, s.definition) {
-		return nil
+		return
 	}
 	segments, rules := slices.Clone(s.segments), schema.ListRemovalRules(definition, s.definition)
 	for index := range segments {
 		segment := &segments[index]
-		if segment.extended, err = segment.getRowSet().extendColumns(definition.GetSchema()); err != nil {
-			return err
-		}
+		segment.extended = segment.getRowSet().extendColumns(definition.GetSchema())
 	}
-	if err := s.tail.applyDefinition(definition); err != nil {
-		return err
-	}
+	s.tail.applyDefinition(definition)
 	for _, segment := range segments {
 		segment.getRowSet().deleteRemovedRows(segment.deletes, rules, 0)
 	}
 	s.segments, s.definition = segments, definition
-	return nil
 }
 
 // applyDefinition leaves the deletes to the next snapshot.
-func (t *tail) applyDefinition(definition *seguepb.CollectionRecord) error {
-	extended, err := t.extendColumns(definition.GetSchema())
-	if err != nil {
-		return err
-	}
+func (t *tail) applyDefinition(definition *seguepb.CollectionRecord) {
 	if isNewerDefinition(definition, t.definition) {
-		t.RowSet, t.definition, t.snapshot = *extended, definition, nil
+		t.RowSet, t.definition, t.snapshot = *t.extendColumns(definition.GetSchema()), definition, nil
 		t.removalRules, t.checkedRowCount = schema.ListRemovalRules(definition, nil), 0
 	}
-	return nil
 }
 
 // extendColumns returns the rows with each field of collectionSchema. The result shares the scalar indexes of s.
-func (s *RowSet) extendColumns(collectionSchema *seguepb.Schema) (_ *RowSet, err error) {
+func (s *RowSet) extendColumns(collectionSchema *seguepb.Schema) *RowSet {
 	addedCount := len(collectionSchema.GetFields()) - len(s.Table.Columns)
 	if addedCount <= 0 {
-		return s, nil
+		return s
 	}
 	extended := *s
 	extended.Vectors = slices.Concat(s.Vectors, make([]ivf.Source, addedCount))
 	extended.Terms = slices.Concat(s.Terms, make([]*text.Index, addedCount))
-	extended.Table.Columns, err = schema.AppendPadding(
-		collectionSchema,
-		slices.Clip(s.Table.Columns),
-		s.GetKeys().Len(),
-	)
-	return &extended, err
+	extended.Table.Columns = schema.AppendPadding(collectionSchema, slices.Clip(s.Table.Columns), s.GetKeys().Len())
+	return &extended
 }
 
 // padMutations adds the fields that the schema has gained since mutations were decoded. Zero entries stay.
-func padMutations(collectionSchema *seguepb.Schema, mutations []record.Mutation) (err error) {
+func padMutations(collectionSchema *seguepb.Schema, mutations []record.Mutation) {
 	for index, mutation := range mutations {
 		if mutation.Operation == record.Delete || mutation.Rows == nil {
 			continue
 		}
-		if mutations[index].Rows, err = schema.AppendPadding(
-			collectionSchema,
-			mutation.Rows,
-			mutation.Rows.Len(),
-		); err != nil {
-			return err
-		}
+		mutations[index].Rows = schema.AppendPadding(collectionSchema, mutation.Rows, mutation.Rows.Len())
 	}
-	return nil
 }
 
 // GetOrigin identifies the rows of a segment in all views. It lacks the columns that were added after the segment's load.
@@ -131,9 +113,10 @@ func (s *RowSet) deleteRemovedRows(deletes *deleteSet, rules []schema.RemovalRul
 		columnIndex := slices.IndexFunc(s.Table.Columns, func(values column.Column) bool {
 			return values.FieldID == rule.FieldID
 		})
-		for row, value := range column.Cast[int64](s.Table.Columns[columnIndex].Data)[firstRow:] {
-			if rule.IsRemoved(value) {
-				deletes.markDeleted(uint32(firstRow + row))
+		values := &s.Table.Columns[columnIndex]
+		for row, rowCount := firstRow, values.Len(); row < rowCount; row++ {
+			if rule.IsRemoved(values.Int64(row)) {
+				deletes.markDeleted(uint32(row))
 			}
 		}
 		s.VerifyColumn(columnIndex, nil)
@@ -142,16 +125,14 @@ func (s *RowSet) deleteRemovedRows(deletes *deleteSet, rules []schema.RemovalRul
 
 // ExtendSchema returns v with the fields of later, a current view of its rows. The result shares the caller's
 // reference to v, and keeps the rows that later removes.
-func (v *View) ExtendSchema(later *View) (_ *View, err error) {
+func (v *View) ExtendSchema(later *View) *View {
 	if len(later.GetSchema().GetFields()) <= len(v.GetSchema().GetFields()) {
-		return v, nil
+		return v
 	}
 	extended := *v
 	extended.definition, extended.Parts = later.definition, slices.Clone(v.Parts)
 	for index := range extended.Parts {
-		if extended.Parts[index].RowSet, err = v.Parts[index].extendColumns(later.GetSchema()); err != nil {
-			return nil, err
-		}
+		extended.Parts[index].RowSet = v.Parts[index].extendColumns(later.GetSchema())
 	}
-	return &extended, nil
+	return &extended
 }

@@ -495,9 +495,7 @@ func (l *loader) replay(view *View) {
 func (l *loader) replayLog(ctx context.Context) error {
 	view, demandBytes := l.view.Load(), 0
 	if view != nil && l.privateTail != nil {
-		if err := l.privateTail.applyDefinition(view.definition); err != nil {
-			return err
-		}
+		l.privateTail.applyDefinition(view.definition)
 		steps, growthBytes := l.listPendingSteps(view), 0
 		demandBytes = view.estimateReplayBytes(steps)
 		l.privateTail.forEachGrowth(
@@ -541,9 +539,7 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 	if l.isClosed {
 		return false, ErrNotLoaded
 	}
-	if err := l.next.applyDefinition(l.latestDefinition); err != nil {
-		return false, err
-	}
+	l.next.applyDefinition(l.latestDefinition)
 	l.next.endSequence = max(l.getFlushSequence(), 1)
 	if current := l.view.Load(); current != nil {
 		if len(current.history.steps) > l.replayedCount && !mustSwap {

@@ -151,9 +151,7 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if batch.EndSequence <= current.endSequence {
 		return nil
 	}
-	if err := padMutations(current.definition.GetSchema(), mutations); err != nil {
-		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
-	}
+	padMutations(current.definition.GetSchema(), mutations)
 	if err := current.tail.checkCapacity(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}

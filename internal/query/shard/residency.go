@@ -133,6 +133,7 @@ func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
 }
 
 // needsVerification reports whether the values of a column that were read before the call can be damaged.
+// A padding is on the heap, and has no ranges.
 func (s *RowSet) needsVerification(columnIndex int) bool {
 	return s.segment != nil && !areResident(s.segment.getValueRanges(columnIndex))
 }

@@ -56,8 +56,7 @@ func (v *View) countTailBytes() (contiguousBytes, pagedBytes int) {
 	for index := range part.Table.Columns {
 		values := &part.Table.Columns[index]
 		contiguousBytes += len(values.Data)
-		// A vector column has a width, but its values are elsewhere.
-		pagedBytes += max(values.Width*part.GetKeys().Len()-len(values.Data), 0)
+		pagedBytes += int(part.Vectors[index].Vectors.RowBytes) * part.RowCount
 		pagedBytes += part.Terms[index].CountGrownBytes()
 		// A list has room for many rows, so the lists of short vectors can take several times the memory of their rows.
 		if buffer := part.Vectors[index].Buffer; buffer != nil {

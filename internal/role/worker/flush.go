@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -54,14 +55,19 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 		return nil, err
 	}
 	defer releaseMemory()
-	parts, sets := make([]logPart, len(groups)), make([]tombstone.Set, len(groups))
+	partsByGroup := make([][]logPart, len(groups))
 	err = a.threads.runJobs(ctx, len(groups), func(index int) (err error) {
-		parts[index], err = a.decodeEntries(groups[index])
-		groups[index], sets[index] = nil, parts[index].tombstones
+		partsByGroup[index], err = a.decodeEntries(groups[index])
+		groups[index] = nil
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	parts := slices.Concat(partsByGroup...)
+	sets := make([]tombstone.Set, len(parts))
+	for index := range parts {
+		sets[index] = parts[index].tombstones
 	}
 	storedPositions, err := a.listStoredPositions(ctx)
 	if err != nil {
@@ -149,10 +155,11 @@ func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (group
 	return groups, err
 }
 
-func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
-	part := logPart{rows: segment.NewBatch(a.schema)}
-	part.tombstones.Keys = *part.rows.Keys()
-	mutations, putCount := make([]record.Mutation, len(entries)), 0
+// decodeEntries starts a part at each record that lacks more fields than the preceding one. So the paddings are at the
+// start of their columns, where they take no memory.
+func (a *attempt) decodeEntries(entries []wal.Entry) (parts []logPart, _ error) {
+	mutations := make([]record.Mutation, len(entries))
+	first, previousPaddingCount := 0, len(a.schema.GetFields())
 	for index, entry := range entries {
 		mutation, err := record.Decode(a.env.Codecs.Records, a.schema, entry.Data)
 		if err == nil && mutation.Rows.Len() != entry.RowCount {
@@ -164,19 +171,48 @@ func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
 			)
 		}
 		if err != nil {
-			return logPart{}, fmt.Errorf(
+			return nil, fmt.Errorf(
 				"log %d, sequence %d: %w",
 				a.task.GetShard().GetLog(),
 				entry.Position.Sequence(),
 				err,
 			)
 		}
-		if mutations[index] = mutation; mutation.Operation != record.Delete {
-			putCount += entry.RowCount
+		if mutations[index] = mutation; mutation.Operation == record.Delete {
+			continue
+		}
+		paddingCount := countPaddings(mutation.Rows)
+		if paddingCount > previousPaddingCount {
+			parts, first = append(parts, a.buildLogPart(entries[first:index], mutations[first:index])), index
+		}
+		previousPaddingCount = paddingCount
+	}
+	return append(parts, a.buildLogPart(entries[first:], mutations[first:])), nil
+}
+
+func countPaddings(rows column.Batch) (paddingCount int) {
+	for index := range rows {
+		if rows[index].RepeatCount > 0 {
+			paddingCount++
 		}
 	}
+	return paddingCount
+}
+
+// buildLogPart takes the mutation of each of entries.
+func (a *attempt) buildLogPart(entries []wal.Entry, mutations []record.Mutation) logPart {
+	part, putCount := logPart{rows: segment.NewBatch(a.schema)}, 0
+	part.tombstones.Keys = *part.rows.Keys()
+	for _, mutation := range mutations {
+		if mutation.Operation != record.Delete {
+			putCount += mutation.Rows.Len()
+		}
+	}
+	originalFieldCount := schema.CountOriginalFields(a.schema)
 	for index := range part.rows {
-		part.rows[index].Data = make([]byte, 0, putCount*part.rows[index].Width)
+		if index < originalFieldCount || index == len(part.rows)-1 {
+			part.rows[index].Data = make([]byte, 0, putCount*part.rows[index].Width)
+		}
 	}
 	for index, mutation := range mutations {
 		for row := range mutation.Rows.Len() {
@@ -190,12 +226,16 @@ func (a *attempt) decodeEntries(entries []wal.Entry) (logPart, error) {
 				continue
 			}
 			for columnIndex := range mutation.Rows {
-				part.rows[columnIndex].AppendRow(&mutation.Rows[columnIndex], row)
+				if values := &part.rows[columnIndex]; columnIndex < originalFieldCount {
+					values.AppendRow(&mutation.Rows[columnIndex], row)
+				} else {
+					values.AppendCompressed(&mutation.Rows[columnIndex], row)
+				}
 			}
 			part.rows[len(part.rows)-1].AppendInt64(int64(position))
 		}
 	}
-	return part, nil
+	return part
 }
 
 func (a *attempt) newLogSource(
@@ -209,7 +249,7 @@ func (a *attempt) newLogSource(
 		readColumn: func(fieldID uint32) (column.Column, error) { return *rows.Find(fieldID), nil },
 	}
 	for index := range rows {
-		source.rowBytes += columnar.GetBlockSize(&rows[index]) / max(rows.Len(), 1)
+		source.rowBytes += (columnar.GetBlockSize(&rows[index]) + rows[index].CountRepeatedBytes()) / max(rows.Len(), 1)
 		if columnar.IsVectorField(a.schema, rows[index].FieldID) {
 			source.vectors[index] = column.WrapVectors(
 				columnar.GetVectorEncoding(a.schema, rows[index].FieldID),

@@ -10,7 +10,7 @@ import (
 // maxPartitionDepth bounds RewriteTask.partition_depth.
 const maxPartitionDepth = 4
 
-// outputPart is the rows of one output segment, or of several if their values exceed maxSegmentValueBytes.
+// outputPart is the rows of one output segment, or of several if their values exceed the limits of loadSegmentRows.
 type outputPart struct {
 	rows      []rowAddress
 	hashRange *seguepb.HashRange

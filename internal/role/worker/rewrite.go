@@ -101,8 +101,9 @@ func (a *attempt) loadRewriteInput(
 	for _, file := range input.GetFiles() {
 		sizeBytes += int(file.GetSizeBytes())
 	}
+	rowBytes := sizeBytes/max(reader.RowCount(), 1) + schema.CountPaddingBytes(schema.ListPaddedFields(a.schema, input))
 	source := &rowSource{
-		rowCount: reader.RowCount(), rowBytes: sizeBytes / max(reader.RowCount(), 1), readColumn: reader.ReadColumn,
+		rowCount: reader.RowCount(), rowBytes: rowBytes, readColumn: reader.ReadColumn,
 		vectors: make([]column.Vectors, len(layout)), lists: make([][]uint32, len(fields)),
 	}
 	for index, field := range fields {

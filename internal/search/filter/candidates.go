@@ -210,9 +210,10 @@ func (s *Selection) PrefetchRow(row uint32) {
 
 // PrefetchValue starts loading a value of a column that the program reads.
 func (s *Selection) PrefetchValue(columnIndex int, row uint32) {
-	if values := &s.columns[columnIndex]; values.Width > 0 {
-		simd.PrefetchValue(&values.Data[int(row)*values.Width])
+	values := &s.columns[columnIndex]
+	if storedRow := values.GetStoredRow(int(row)); values.Width > 0 {
+		simd.PrefetchValue(&values.Data[storedRow*values.Width])
 	} else {
-		simd.PrefetchValue(&values.Offsets[row])
+		simd.PrefetchValue(&values.Offsets[storedRow])
 	}
 }

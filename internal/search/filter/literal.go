@@ -56,9 +56,13 @@ func findLongestLiteral(pattern string) (longest []byte) {
 // narrowMasks clears the bits of the rows [first, end) that do not contain the literal.
 func (t *literalTest) narrowMasks(e *evaluator, first, end int, masks []uint64, scratch *maskScratch) {
 	values := &e.columns[t.columnIndex]
+	if first < values.RepeatCount {
+		// The repeated rows are not in Data, so each row stays a candidate.
+		return
+	}
 	e.reads.addRows(t.columnIndex, first, end)
 	var found [MaxMaskCount]uint64
-	offsets, row := values.Offsets[first:end+1], 0
+	offsets, row := values.Offsets[values.GetStoredRow(first):], 0
 	data := values.Data[:offsets[end-first]]
 	// foundEnd is the end of the last row that has the literal.
 	for start, foundEnd := int(offsets[0]), 0; start+len(t.literal) <= len(data); start = max(start+chunkRows, foundEnd) {

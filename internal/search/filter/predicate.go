@@ -150,7 +150,15 @@ func (i *integerInterval) matchesRow(e *evaluator, row int) bool {
 func (i *integerInterval) appendRows(rows []uint32, columns column.Batch, first, end int) []uint32 {
 	values := &columns[i.columnIndex]
 	minimum, width := i.minimum, uint64(i.maximum-i.minimum)
-	for offset, integer := range column.Cast[int64](values.Data)[first:end] {
+	if repeatedEnd := min(values.RepeatCount, end); first < repeatedEnd {
+		if uint64(values.Int64(0)-minimum) <= width && !values.IsNull(0) {
+			for row := first; row < repeatedEnd; row++ {
+				rows = append(rows, uint32(row))
+			}
+		}
+		first = repeatedEnd
+	}
+	for offset, integer := range column.Cast[int64](values.Data)[values.GetStoredRow(first):values.GetStoredRow(end)] {
 		if uint64(integer-minimum) <= width && !values.IsNull(first+offset) {
 			rows = append(rows, uint32(first+offset))
 		}

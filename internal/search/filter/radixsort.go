@@ -22,6 +22,9 @@ const (
 // sortIntegerRows is a stable radix sort over the bits in which the values differ. Nulls come first. The result is
 // invalid once checkpoint has stopped.
 func sortIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []uint32 {
+	if values.RepeatCount > 0 {
+		return sortRepeatedIntegerRows(values, checkpoint)
+	}
 	s := integerSorter{values: values, integers: column.Cast[int64](values.Data)}
 	s.rows = paging.Allocate[uint32](len(s.integers))
 	s.selectDigit(checkpoint)
@@ -50,6 +53,23 @@ func sortIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []ui
 		checkpoint.RunRanges(len(starts)-2, sortPartitions)
 	}
 	return s.rows
+}
+
+// sortRepeatedIntegerRows sorts the stored rows, and puts the repeated ones behind the first.
+func sortRepeatedIntegerRows(values *column.Column, checkpoint *preempt.Checkpoint) []uint32 {
+	stored := *values
+	stored.RepeatCount = 0
+	rows := paging.Allocate[uint32](values.Len())[:0]
+	for _, storedRow := range sortIntegerRows(&stored, checkpoint) {
+		if checkpoint.Err() != nil {
+			break
+		}
+		for row := 0; storedRow == 0 && row < values.RepeatCount; row++ {
+			rows = append(rows, uint32(row))
+		}
+		rows = append(rows, storedRow+uint32(values.RepeatCount))
+	}
+	return rows[:values.Len()]
 }
 
 // integerSorter divides the rows of a column into partitions by (value - minimum) >> shift.

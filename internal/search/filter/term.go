@@ -72,7 +72,7 @@ func (r *reference) load(values *column.Column, row int) value {
 	}
 	switch r.dataType {
 	case seguepb.DataType_DATA_TYPE_BOOL:
-		return makeBoolean(values.Data[row] != 0)
+		return makeBoolean(values.Data[values.GetStoredRow(row)] != 0)
 	case seguepb.DataType_DATA_TYPE_FLOAT:
 		return makeFloat(float64(float32(values.Float64(row))))
 	case seguepb.DataType_DATA_TYPE_DOUBLE:

@@ -106,7 +106,7 @@ func decodeMutation(collectionSchema *seguepb.Schema, payload []byte) (mutation 
 		return mutation, fmt.Errorf("payload has %d trailing bytes", len(payload))
 	}
 	if mutation.Operation != record.Delete {
-		mutation.Rows, err = schema.AppendPadding(collectionSchema, mutation.Rows, mutation.Rows.Len())
+		mutation.Rows = schema.AppendPadding(collectionSchema, mutation.Rows, mutation.Rows.Len())
 	}
-	return mutation, err
+	return mutation, nil
 }
