@@ -69,6 +69,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [The replicas of a shard depart one at a time](search/departing-replicas.md)
 - [Sampling query vectors for audits](search/audit-sampling.md)
 - [The first traffic on a cold cluster](search/cold-traffic.md)
+- [What a query node keeps on the heap for a row](search/memory-per-row.md)
 
 ## The log and stored data
 

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,20 +26,24 @@ var (
 	version2Files = controlGroupFiles{"", "memory.max", []string{"anon", "shmem"}}
 )
 
-func readMachinePool() (_ pool, isKnown bool) {
-	var machine procfs.Meminfo
-	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
-		machine, _ = fileSystem.Meminfo()
+func readMachinePool() (pool, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return pool{}, err
+	}
+	machine, err := fileSystem.Meminfo()
+	if err != nil {
+		return pool{}, err
 	}
 	if machine.MemTotalBytes == nil || machine.MemAvailableBytes == nil {
-		return pool{}, false
+		return pool{}, errors.New("/proc/meminfo lacks MemTotal or MemAvailable")
 	}
-	return pool{int64(*machine.MemTotalBytes), int64(*machine.MemTotalBytes - *machine.MemAvailableBytes)}, true
+	return pool{int64(*machine.MemTotalBytes), int64(*machine.MemTotalBytes - *machine.MemAvailableBytes)}, nil
 }
 
 // readPools also returns the anonymous memory of this process. It ignores a pool that cannot be read.
 func readPools() (pools []pool, ownBytes int64) {
-	if machine, isKnown := readMachinePool(); isKnown {
+	if machine, err := readMachinePool(); err == nil {
 		pools = append(pools, machine)
 	}
 	var groups []procfs.Cgroup

@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
@@ -16,24 +18,41 @@ const fragmentationDivisor = 4
 // excessMarginDivisor gives the part of a limit that is left to the growth between two polls.
 const excessMarginDivisor = 20
 
-// readUsage ignores a limit that cannot be read.
+// lastUsage is the last result of readUsage, or nil.
+var lastUsage atomic.Pointer[Usage]
+
+// readUsage repeats its last result while the process can open no file, because every limit would seem to be absent.
 func readUsage() Usage {
+	usage, err := measureUsage()
+	if last := lastUsage.Load(); last != nil && (errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)) {
+		return *last
+	}
+	lastUsage.Store(&usage)
+	return usage
+}
+
+// measureUsage ignores a limit that cannot be read, and returns the errors of those.
+func measureUsage() (Usage, error) {
 	usage := Usage{LimitBytes: Unlimited, AvailableBytes: Unlimited, MappableBytes: Unlimited}
 	var status procfs.ProcStatus
-	if process, err := procfs.Self(); err == nil {
-		status, _ = process.NewStatus()
+	process, statusError := procfs.Self()
+	if statusError == nil {
+		status, statusError = process.NewStatus()
 	}
 	subtractEvictable := func(usedBytes uint64) uint64 {
 		return usedBytes - min(uint64(evictableBytes.Load()), usedBytes)
 	}
 	usage.OwnBytes = subtractEvictable(status.RssAnon)
-	if machine, isKnown := readMachinePool(); isKnown {
+	machine, machineError := readMachinePool()
+	if machineError == nil {
 		usage.applyLimit(uint64(machine.limitBytes), subtractEvictable(uint64(machine.usedBytes)))
 	}
-	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+	limitBytes, groupError := memlimit.FromCgroup()
+	if groupError == nil {
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
-	if limitBytes, err := readLimitFile(os.Getenv(LimitFileVariable)); err == nil {
+	limitBytes, fileError := readLimitFile(os.Getenv(LimitFileVariable))
+	if fileError == nil {
 		usage.ExcessBytes = status.VmRSS - min(limitBytes-limitBytes/excessMarginDivisor, status.VmRSS)
 		usage.applyLimit(limitBytes, subtractEvictable(status.RssAnon))
 	}
@@ -45,7 +64,7 @@ func readUsage() Usage {
 		reducedLimitBytes := dataLimit.Cur - GetUsableBytes(dataLimit.Cur)/fragmentationDivisor
 		usage.FragmentationBytes = usage.LimitBytes - min(reducedLimitBytes, usage.LimitBytes)
 	}
-	return usage
+	return usage, errors.Join(statusError, machineError, groupError, fileError)
 }
 
 func readLimitFile(path string) (limitBytes uint64, err error) {

@@ -16,6 +16,8 @@ const (
 	// A replica builds a key index, deletes and scalar indexes for each new row, and rebuilds the merged index of
 	// the shard, which has a code and mergedRowBytes for each row.
 	taskRowBytes, mergedRowBytes = 96, 24
+	// It builds the term index of one segment at a time in termBuildFactor times its size, and keeps that on its disk.
+	termBuildFactor = 3
 	// A worker has workerRowBytes for each row that it sorts, and for each tombstone in addition to its stored size.
 	workerRowBytes = 32
 	// segmentBufferCount is the gathered and the encoded segments of a worker, and their garbage.
@@ -103,7 +105,10 @@ func (s Shard) EstimateReplicaDemand(task *Task) Demand {
 	replica := Demand{MemoryBytes: (rowCount + tombstoneCount) * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
 	replica.DiskBytes += task.paddingBytes
 	for _, field := range s.Collection.GetSchema().GetFields() {
-		if dimension := int(field.GetDimension()); dimension > 0 {
+		if schema.IsSparse(field) && rowCount > 0 {
+			replica.MemoryBytes += termBuildFactor * task.estimateSegmentBytes(task.TargetSegmentBytes)
+			replica.DiskBytes += task.InputBytes
+		} else if dimension := int(field.GetDimension()); dimension > 0 {
 			replica.MemoryBytes += uint64(
 				rabitq.GetCodesSize(int(shardRowCount), dimension),
 			) + shardRowCount*mergedRowBytes

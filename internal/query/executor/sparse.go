@@ -66,7 +66,8 @@ func (e *executor) executeSparseSearch(hasKeys bool) error {
 	}
 	query := text.Query{
 		Bm25: search.GetBm25(), K: int(e.request.GetLimit()), Checkpoint: &e.checkpoint,
-		MinScore: float32(math.Inf(-1)), MaxScore: float32(math.Inf(1)),
+		SkipsListVerification: e.residency.skipsRecording,
+		MinScore:              float32(math.Inf(-1)), MaxScore: float32(math.Inf(1)),
 		CompareTies: func(left, right text.Hit) int {
 			return e.compareTies(
 				ivf.Hit{Source: left.Source, Row: left.Row},

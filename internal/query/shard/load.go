@@ -354,11 +354,11 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	if err != nil {
 		return result, err
 	}
-	if l.start != nil {
-		l.copySearchedRanges(ctx, result.openSegment, l.start)
-	}
 	if err := l.indexTerms(ctx, result.openSegment); err != nil {
 		return result, err
+	}
+	if l.start != nil {
+		l.copySearchedRanges(ctx, result.openSegment, l.start)
 	}
 	if err := l.config.Indexer.IndexTable(ctx, &result.Table); err != nil {
 		return result, err

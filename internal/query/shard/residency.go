@@ -16,7 +16,7 @@ const maxNarrowValueBytes = 64
 
 // columnRanges is the file ranges of one column of a segment.
 type columnRanges struct {
-	// values is empty for a column on the heap, and index for one without a vector index.
+	// values is empty for a column on the heap, and index for one without a vector index or a term index.
 	values, index []*filecache.Range
 }
 
@@ -96,7 +96,10 @@ func (r *Replica) copySearchedRanges(ctx context.Context, added *openSegment, vi
 // getUseTime returns when a search has last used a column of the segments.
 func (v *View) getUseTime(columnIndex int) (useTime time.Time) {
 	for _, segment := range v.segments {
-		for _, r := range segment.getValueRanges(columnIndex) {
+		if columnIndex >= len(segment.ranges) {
+			continue
+		}
+		for _, r := range segment.ranges[columnIndex].listRanges() {
 			if r.GetUseTime().After(useTime) {
 				useTime = r.GetUseTime()
 			}

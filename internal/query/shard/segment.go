@@ -28,8 +28,9 @@ type openSegment struct {
 	RowSet
 	metadata *seguepb.Segment
 	reader   segment.Reader
-	scratch  segment.Scratch
-	verifier filecache.BlockVerifier
+	// firstFile holds the data that is derived from the segment.
+	firstFile *filecache.File
+	verifier  filecache.BlockVerifier
 	// files has the bytes from which reader reads.
 	files [][]byte
 	// ranges is indexed by column.
@@ -73,18 +74,24 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 	result := &openSegment{metadata: metadata, reader: reader, files: files}
 	result.verifier = l.files.NewBlockVerifier(openFiles...)
 	result.segment = result
-	result.scratch = openFiles[0].Derive
+	result.firstFile = openFiles[0]
 	result.Table = filter.Table{Columns: columns, Indexes: &filter.Indexes{}, Verifier: &result.RowSet}
 	result.Vectors = make([]ivf.Source, len(columns))
-	for index, layout := range columns {
-		if schema.IsVector(schema.FindField(l.getSchema(), layout.FieldID)) {
-			result.Vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
-		} else {
-			columns[index], err = result.readColumn(layout)
+	err = result.firstFile.DeriveTogether(func(scratch filecache.DeriveFunc) (err error) {
+		for index, layout := range columns {
+			if schema.IsVector(schema.FindField(l.getSchema(), layout.FieldID)) {
+				result.Vectors[index].Vectors, err = reader.ReadVectors(layout.FieldID)
+			} else {
+				columns[index], err = result.readColumn(scratch, layout)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return nil, err
-		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, reference := range metadata.GetIndexes() {
 		openFiles = append(openFiles, l.next.files.byKey[reference.GetFile().GetKey()].File)
@@ -102,8 +109,8 @@ func (l *loader) decodeSegment(metadata *seguepb.Segment) (*openSegment, error) 
 }
 
 // readColumn returns the stored column that has the field ID and the width of layout.
-func (s *openSegment) readColumn(layout column.Column) (column.Column, error) {
-	values, err := s.reader.ReadColumnInto(s.scratch, layout.FieldID)
+func (s *openSegment) readColumn(scratch segment.Scratch, layout column.Column) (column.Column, error) {
+	values, err := s.reader.ReadColumnInto(scratch, layout.FieldID)
 	if errors.Is(err, format.ErrCorrupt) {
 		// The open may have deferred the verification, so the bucket's copy can be intact.
 		for _, data := range s.files {

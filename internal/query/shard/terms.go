@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"slices"
@@ -13,12 +14,15 @@ import (
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/text"
+	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // termColumn is the column whose inverted index serves the searches of a sparse vector field.
 type termColumn struct {
 	columnIndex int
+	// searchedIndex is the column of the sparse vector field.
+	searchedIndex int
 	// analyzer is nil if the column holds sparse vectors.
 	analyzer *seguepb.Analyzer
 }
@@ -36,32 +40,63 @@ func listTermColumns(collection *seguepb.Schema) (columns []termColumn) {
 	for _, field := range collection.GetFields() {
 		if schema.IsSparse(field) {
 			input := schema.FindField(collection, field.GetBm25Function().GetInputFieldId())
-			columns = append(columns, termColumn{GetTermColumnIndex(collection, field), input.GetAnalyzer()})
+			columns = append(columns, termColumn{
+				GetTermColumnIndex(
+					collection,
+					field,
+				),
+				filter.GetColumnIndex(collection, field.GetId()),
+				input.GetAnalyzer(),
+			})
 		}
 	}
 	return columns
 }
 
-// indexTerms sets the Terms of a segment.
+// termIndexKey is the key of filecache.File.Derive for the index of a field.
+type termIndexKey struct {
+	fieldID  uint32
+	analyzer string
+}
+
+// indexTerms sets the Terms of a segment. The heap holds an index only during its build.
 func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 	target.Terms = make([]*text.Index, len(target.Table.Columns))
-	checkpoint := preempt.NewCheckpoint(ctx)
+	checkpoint, rangesByColumn := preempt.NewCheckpoint(ctx), map[int][]*filecache.Range{}
 	for _, source := range listTermColumns(l.getSchema()) {
-		values := &target.Table.Columns[source.columnIndex]
-		if target.Terms[source.columnIndex] != nil {
-			continue
+		if values := &target.Table.Columns[source.columnIndex]; target.Terms[source.columnIndex] == nil {
+			demandBytes := text.EstimateBuildBytes(source.analyzer, values, &checkpoint)
+			err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
+				target.Terms[source.columnIndex] = text.BuildIndex(source.analyzer, values, &checkpoint)
+				target.VerifyColumn(source.columnIndex, &checkpoint)
+				if err := cmp.Or(checkpoint.Err(), l.files.GetDamage()); err != nil {
+					return err
+				}
+				rangesByColumn[source.columnIndex] = l.moveTerms(target, source)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
 		}
-		demandBytes := text.EstimateBuildBytes(source.analyzer, values, &checkpoint)
-		err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
-			target.Terms[source.columnIndex] = text.BuildIndex(source.analyzer, values, &checkpoint)
-			target.VerifyColumn(source.columnIndex, &checkpoint)
-			return checkpoint.Err()
-		})
-		if err != nil {
-			return err
-		}
+		target.ranges[source.searchedIndex].index = rangesByColumn[source.columnIndex]
 	}
 	return nil
+}
+
+// moveTerms moves a built index to the cache disk, and returns its ranges.
+func (l *loader) moveTerms(target *openSegment, source termColumn) []*filecache.Range {
+	key := termIndexKey{target.Table.Columns[source.columnIndex].FieldID, source.analyzer.String()}
+	var verifier filecache.BlockVerifier
+	stored := target.Terms[source.columnIndex].MoveArrays(
+		func(sizeBytes int, generate func(emit func([]byte))) []byte {
+			return target.firstFile.Derive(key, sizeBytes, generate)
+		},
+		// Damage fails the replica's group.
+		func(data []byte) { _ = verifier.VerifyBytes(data) },
+	)
+	verifier = l.files.NewBlockVerifier(target.firstFile)
+	return filecache.FindRanges([]*filecache.File{target.firstFile}, filecache.IndexPriority, stored)
 }
 
 // EstimateTermBytes returns about what the terms of batch add to CountUnflushedBytes. If all are distinct, that is
@@ -120,6 +155,7 @@ func (p *Part) CountLiveRowsWithTerm(columnIndex int, term []byte, checkpoint *p
 			break
 		}
 		rowCount -= p.deletes.countDeleted(chunk)
+		p.Terms[columnIndex].VerifyPostings(chunk, checkpoint)
 	}
 	return rowCount
 }

@@ -55,8 +55,11 @@ func (v *View) countTailBytes() (contiguousBytes, pagedBytes int) {
 	contiguousBytes = len(v.history.steps)*unflushedKeyBytes + len(v.history.deletedKeys.Data)
 	for index := range part.Table.Columns {
 		values := &part.Table.Columns[index]
-		contiguousBytes += len(values.Data)
-		pagedBytes += int(part.Vectors[index].Vectors.RowBytes) * part.RowCount
+		contiguousBytes += len(values.Data) + 4*len(values.Offsets) + len(values.Nulls)
+		// All pages of a column have one size.
+		if pages := part.Vectors[index].Vectors.Pages; len(pages) > 0 {
+			pagedBytes += len(pages) * len(pages[0])
+		}
 		pagedBytes += part.Terms[index].CountGrownBytes()
 		// A list has room for many rows, so the lists of short vectors can take several times the memory of their rows.
 		if buffer := part.Vectors[index].Buffer; buffer != nil {

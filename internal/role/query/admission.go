@@ -87,9 +87,7 @@ func (r *read) isLight() bool {
 		addSearch := func(added *seguepb.Search) {
 			vectorBytes += len(added.GetVectors())
 			isExact = isExact || added.GetExact() && len(added.GetSparseQueries()) == 0
-			for _, query := range added.GetSparseQueries() {
-				termCount += len(query.GetTerms())
-			}
+			termCount += countSearchTerms(added)
 		}
 		addSearch(search)
 		for _, sub := range request.GetSubSearches() {

@@ -78,6 +78,7 @@ type component struct {
 	strongReadCount atomic.Int64
 	// resultBytes has maxNodeResultBytes.
 	resultBytes *semaphore.Weighted
+	requests    *requestMemory
 	unflushed   *unflushedLimiter
 	// budget admits the loads and the node indexes.
 	budget                                   *memory.Budget
@@ -109,6 +110,7 @@ func New(env *node.Env, config Config) node.Component {
 	c.budget.ObserveRefusal, c.budget.EvictDownTo = c.observeRefusal, env.Cache.GetResidency().EvictDownTo
 	env.Cache.GetResidency().Enable(c.budget.ReadEvictableLimits)
 	c.views = shard.NewViewCache(func() int { return int(c.budget.GetLimitBytes() / retainedViewsDivisor) })
+	c.requests = newRequestMemory(func() int64 { return c.budget.GetLimitBytes() })
 	c.unflushed = c.newUnflushedLimiter()
 	if env.Metrics != nil {
 		env.Metrics.MustRegister(prometheus.CollectorFunc(c.collectMetrics))

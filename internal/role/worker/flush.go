@@ -246,7 +246,12 @@ func (a *attempt) newLogSource(
 ) *rowSource {
 	source := &rowSource{
 		rowCount: rows.Len(), vectors: make([]column.Vectors, len(rows)), lists: make([][]uint32, indexedFieldCount),
-		readColumn: func(fieldID uint32) (column.Column, error) { return *rows.Find(fieldID), nil },
+		readColumns: func(columns []*column.Column) error {
+			for _, values := range columns {
+				*values = *rows.Find(values.FieldID)
+			}
+			return nil
+		},
 	}
 	for index := range rows {
 		source.rowBytes += (columnar.GetBlockSize(&rows[index]) + rows[index].CountRepeatedBytes()) / max(rows.Len(), 1)

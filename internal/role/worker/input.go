@@ -46,7 +46,7 @@ func (a *attempt) openRemoteSegment(ctx context.Context, input *seguepb.Segment)
 }
 
 // openMappedSegment downloads and verifies the segment's data files.
-func (a *attempt) openMappedSegment(ctx context.Context, input *seguepb.Segment) (segment.Reader, error) {
+func (a *attempt) openMappedSegment(ctx context.Context, input *seguepb.Segment) (*mappedReader, error) {
 	files := make([]*filecache.File, len(input.GetFiles()))
 	err := runConcurrently(ctx, len(files), transferConcurrency, func(ctx context.Context, index int) (err error) {
 		files[index], err = a.mapInput(ctx, input.GetFiles()[index])
@@ -67,17 +67,29 @@ func (a *attempt) openMappedSegment(ctx context.Context, input *seguepb.Segment)
 	if err != nil {
 		return nil, err
 	}
-	return mappedReader{reader, files[0].Derive}, nil
+	return &mappedReader{reader, files[0]}, nil
 }
 
 // mappedReader keeps the columns off the heap.
 type mappedReader struct {
 	segment.Reader
-	scratch segment.Scratch
+	firstFile *filecache.File
 }
 
 func (r mappedReader) ReadColumn(fieldID uint32) (column.Column, error) {
-	return r.ReadColumnInto(r.scratch, fieldID)
+	return r.ReadColumnInto(r.firstFile.DeriveField, fieldID)
+}
+
+// readColumns replaces each of columns by the stored one with its field ID. They share one unnamed file.
+func (r mappedReader) readColumns(columns []*column.Column) error {
+	return r.firstFile.DeriveTogether(func(scratch filecache.DeriveFunc) (err error) {
+		for _, values := range columns {
+			if *values, err = r.ReadColumnInto(scratch, values.FieldID); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (a *attempt) openSegment(input *seguepb.Segment, objects []segment.Object) (segment.Reader, error) {

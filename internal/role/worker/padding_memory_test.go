@@ -78,7 +78,9 @@ func TestFlushStoresNoPaddingOfARecordThatFollowsNewerOnes(t *testing.T) {
 	for _, fieldCount := range []int{1, 2, 1, 1, 2} {
 		f.appendKeys(rowCount, fieldCount)
 	}
-	parts, err := (&attempt{worker: f.worker, task: f.newFlushTask(), schema: f.getSchema()}).decodeEntries(f.log.entries)
+	parts, err := (&attempt{worker: f.worker, task: f.newFlushTask(), schema: f.getSchema()}).decodeEntries(
+		f.log.entries,
+	)
 	require.NoError(t, err)
 	storedBytes, valueBytes := 0, 0
 	for _, part := range parts {

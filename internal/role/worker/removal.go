@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 )
 
@@ -15,8 +16,8 @@ func (a *attempt) applyRowRemoval(ctx context.Context, sources []*rowSource) (re
 	for _, rule := range schema.ListRemovalRules(a.task.GetCollection(), nil) {
 		err := a.threads.runJobs(ctx, len(sources), func(index int) error {
 			source := sources[index]
-			values, err := source.readColumn(rule.FieldID)
-			if err != nil {
+			values := &column.Column{FieldID: rule.FieldID}
+			if err := source.readColumns([]*column.Column{values}); err != nil {
 				return err
 			}
 			isRemoved := func(row uint32) bool { return rule.IsRemoved(values.Int64(int(row))) }

@@ -103,7 +103,7 @@ func (a *attempt) loadRewriteInput(
 	}
 	rowBytes := sizeBytes/max(reader.RowCount(), 1) + schema.CountPaddingBytes(schema.ListPaddedFields(a.schema, input))
 	source := &rowSource{
-		rowCount: reader.RowCount(), rowBytes: rowBytes, readColumn: reader.ReadColumn,
+		rowCount: reader.RowCount(), rowBytes: rowBytes, readColumns: reader.readColumns,
 		vectors: make([]column.Vectors, len(layout)), lists: make([][]uint32, len(fields)),
 	}
 	for index, field := range fields {

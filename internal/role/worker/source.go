@@ -34,9 +34,9 @@ type rowSource struct {
 	keys *column.Column
 	// vectors is indexed like segment.NewBatch. A scalar column's entry has Dimension 0.
 	vectors []column.Vectors
-	// readColumn returns a scalar column. Decoding one can copy it, so it is called only when the run
-	// reaches the source.
-	readColumn func(fieldID uint32) (column.Column, error)
+	// readColumns replaces each of columns by the scalar column with its field ID. Decoding one can copy it, so it is
+	// called only when the run reaches the source.
+	readColumns func(columns []*column.Column) error
 	// lists[i] has the list of each row under indexed field i, or is nil until assignLists.
 	lists [][]uint32
 }

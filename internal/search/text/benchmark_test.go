@@ -57,7 +57,7 @@ func BenchmarkSearch(b *testing.B) {
 					frequency := uint64(len(index.FindPostings(term, rowCount)))
 					query.Weights = append(query.Weights, float32(ComputeIDF(frequency, uint64(rowCount))))
 				}
-				queries[number] = Query{query, parameters, k, 0, math.MaxFloat32, compareRows, nil}
+				queries[number] = Query{query, parameters, k, 0, math.MaxFloat32, compareRows, nil, false}
 			}
 			b.Run(fmt.Sprintf("k=%d/terms=%d", k, termCount), func(b *testing.B) {
 				var hits []Hit

@@ -52,7 +52,8 @@ type postingList struct {
 type Index struct {
 	isText bool
 	// mutex guards the fields below if reader is set.
-	mutex   sync.RWMutex
+	mutex sync.RWMutex
+	// termIDs is nil in an immutable index.
 	termIDs map[string]uint32
 	// lengthSums[row] is the number of terms in the texts before row. It has an entry more than the index has rows.
 	lengthSums []uint64
@@ -67,14 +68,19 @@ type Index struct {
 	terms    []termEntry
 	postings []Posting
 	blocks   []postingBlock
+	// names has the terms in the order of their IDs. slots is a hash table of term ID + 1, with linear probing.
+	names []byte
+	slots []uint32
+	// verifyBytes is set by MoveArrays.
+	verifyBytes func(data []byte)
 	// averageLength is the one to which the impacts of texts refer.
 	averageLength float32
 }
 
 type termEntry struct {
-	firstPosting int
-	firstBlock   uint32
-	maxImpact    float32
+	firstPosting, firstNameByte int
+	firstBlock                  uint32
+	maxImpact                   float32
 }
 
 // termPosting is a posting without its row.
@@ -243,6 +249,9 @@ func BuildIndex(analyzer *seguepb.Analyzer, values *column.Column, checkpoint *p
 		}
 		nextPostings[termID] = entry.firstPosting
 	}
+	if !x.buildDictionary(checkpoint) {
+		return nil
+	}
 	x.postings = make([]Posting, x.terms[len(termCounts)].firstPosting)
 	for row, count := range rowCounts {
 		if checkpoint.ShouldStop(byteTime * time.Duration(1+count)) {
@@ -295,7 +304,7 @@ func (x *Index) computeImpact(payload uint32) float32 {
 func NewGrowingIndex(analyzer *seguepb.Analyzer) *Index {
 	// The mean length is not known yet. Any value gives valid bounds.
 	const assumedLength = 16
-	x, reader := newIndex(analyzer, growingTokenEntries)
+	x, reader := newIndex(analyzer, 1)
 	x.reader, x.averageLength = reader, assumedLength
 	return x
 }
@@ -315,6 +324,14 @@ func (x *Index) AppendRows(values *column.Column) {
 			list.maxImpact = max(list.maxImpact, x.computeImpact(posting.payload))
 		}
 		x.mutex.Unlock()
+		x.reader.growTokenCache(len(x.lists))
+	}
+}
+
+// growTokenCache keeps the cache of a growing index proportional to its terms, because a node can have thousands of them.
+func (r *rowReader) growTokenCache(termCount int) {
+	if r.analyzer != nil && len(r.recentTokens) < min(termCount, growingTokenEntries) {
+		r.recentTokens = make([]tokenEntry, min(2*termCount, growingTokenEntries))
 	}
 }
 
@@ -326,23 +343,10 @@ func (x *Index) CountGrownBytes() int {
 	return int(x.grownBytes.Load())
 }
 
-// CountBuiltBytes returns about the memory of a result of BuildIndex. The index may be nil.
-func (x *Index) CountBuiltBytes() int {
-	// A term has a string, an entry of the dictionary and a termEntry.
-	const termBytes = 64
-	if x == nil {
-		return 0
-	}
-	return termBytes*len(x.terms) + 8*(len(x.postings)+len(x.blocks)+len(x.lengthSums))
-}
-
 // findList returns the postings of term in the first rowCount rows.
 func (x *Index) findList(term []byte, rowCount int) postingList {
 	if x.reader == nil {
-		if termID, isKnown := x.termIDs[string(term)]; isKnown {
-			return x.getList(termID)
-		}
-		return postingList{}
+		return x.findStoredList(term)
 	}
 	var list postingList
 	x.mutex.RLock()
@@ -365,16 +369,17 @@ func (x *Index) getList(termID uint32) postingList {
 	}
 }
 
-// FindPostings returns the postings of term in the first rowCount rows, by ascending row.
+// FindPostings returns the postings of term in the first rowCount rows, by ascending row. VerifyPostings must follow
+// a read of them.
 func (x *Index) FindPostings(term []byte, rowCount int) []Posting {
 	return x.findList(term, rowCount).postings
 }
 
-// ListTerms returns the terms of an immutable index with their postings, in no particular order.
+// ListTerms returns the terms of a result of BuildIndex with their postings, in no particular order.
 func (x *Index) ListTerms() iter.Seq2[string, []Posting] {
 	return func(yield func(string, []Posting) bool) {
-		for term, termID := range x.termIDs {
-			if !yield(term, x.getList(termID).postings) {
+		for termID := range uint32(len(x.terms) - 1) {
+			if !yield(string(x.getName(termID)), x.getList(termID).postings) {
 				return
 			}
 		}

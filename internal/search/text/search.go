@@ -54,6 +54,8 @@ type Query struct {
 	// CompareTies orders rows of equal score. The lower one is the better hit.
 	CompareTies func(left, right Hit) int
 	Checkpoint  *preempt.Checkpoint
+	// SkipsListVerification is set if the caller ensures that the arrays of MoveArrays are intact.
+	SkipsListVerification bool
 }
 
 // searcher is block-max MaxScore (journal/search/keyword-search.md). In each window of rows, it scans only the terms
@@ -90,6 +92,7 @@ func Search(hits []Hit, query *Query, sources []Source) []Hit {
 	for index := range sources {
 		s.source, s.sourceIndex = &sources[index], uint32(index)
 		s.searchSource()
+		s.verifyLists()
 	}
 	slices.SortFunc(s.hits, s.compareHits)
 	hits = append(hits, s.hits...)
@@ -129,6 +132,17 @@ func (s *searcher) searchSource() {
 			return
 		}
 		s.searchWindow(firstRow)
+	}
+}
+
+// verifyLists follows the search of a source.
+func (s *searcher) verifyLists() {
+	if s.query.SkipsListVerification {
+		return
+	}
+	for index := range s.cursors {
+		verifyArray(s.source.Index, s.cursors[index].blocks)
+		s.source.Index.VerifyPostings(s.cursors[index].postings, s.query.Checkpoint)
 	}
 }
 

@@ -49,6 +49,9 @@ type Cache struct {
 	lock           directoryLock
 	residency      Residency
 	cold           coldState
+	resources      kernelResources
+	// hasWarnedOfDescriptors is set by the first file that limitDescriptors closes.
+	hasWarnedOfDescriptors atomic.Bool
 
 	mutex sync.Mutex
 	// entries holds the files that are open or being opened, by path.
@@ -76,6 +79,7 @@ func New(directory string, store objstore.Store, logger *slog.Logger) (*Cache, e
 		GetMemoryUsage: new(memory.Monitor).GetUsage, entries: map[string]*entry{},
 	}
 	c.residency.cache = c
+	c.resources.setLimits(readDescriptorLimit(), readMappingLimit)
 	c.LimitDownloads(math.MaxInt32)
 	c.measureStoredBytes()
 	return c, nil
@@ -131,7 +135,7 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 			path:      path,
 			sizeBytes: int64(min(reference.GetSizeBytes(), maxFileBytes)),
 			loadSlot:  make(chan struct{}, 1),
-			derived:   map[uint32][]byte{},
+			derived:   map[any][]byte{},
 		}
 		opened.intact, opened.endIntact = context.WithCancelCause(context.Background())
 		c.entries[path] = opened
@@ -156,6 +160,7 @@ func (c *Cache) Open(ctx context.Context, reference *seguepb.FileReference, pace
 			return nil, fmt.Errorf("open %s: %w", reference.GetKey(), err)
 		}
 		opened.data = mapped.data
+		c.limitDescriptors(mapped)
 		opened.addMapping(mapped)
 		// checkLeases has missed a break during the verification.
 		if err := mapped.checkLease(); err != nil {

@@ -23,9 +23,9 @@ type entry struct {
 	data     []byte
 
 	deriveMutex sync.Mutex
-	derived     map[uint32][]byte
+	derived     map[any][]byte
 
-	// Cache.mutex guards the remaining fields. mappings has data, then the values of derived.
+	// Cache.mutex guards the remaining fields. mappings has data, then the files of derived.
 	mappings       []*mapping
 	referenceCount int
 	removeOnClose  bool
@@ -33,6 +33,7 @@ type entry struct {
 
 func (e *entry) addMapping(mapped *mapping) {
 	mapped.extents = make([]atomic.Pointer[extent], countChunks(len(mapped.data)))
+	e.cache.resources.countMapping(mapped, 1)
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
 	e.mappings = append(e.mappings, mapped)
@@ -71,6 +72,7 @@ func (e *entry) release() {
 	c.openBytes.Add(-e.sizeBytes)
 	for _, mapped := range e.mappings {
 		c.residency.removeMapping(mapped)
+		c.resources.countMapping(mapped, -1)
 		mapped.close()
 	}
 	// Errors are ignored: the file is absent if it was held in anonymous memory.

@@ -31,6 +31,9 @@ func acquireLease(file *os.File) (bool, error) {
 	return err == nil, nil
 }
 
+// releaseLease must precede the closing of a file that stays mapped, which would keep its lease.
+func releaseLease(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) }
+
 func isLeaseBroken(file *os.File) bool {
 	lease, err := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
 	return err == nil && lease == unix.F_UNLCK

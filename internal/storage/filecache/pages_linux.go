@@ -60,9 +60,3 @@ func adviseHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
 func populatePages(part []byte) {
 	_ = unix.Madvise(part, unix.MADV_POPULATE_WRITE) // Before Linux 5.14, the first writes allocate the pages.
 }
-
-func unmapPages(data []byte) {
-	if len(data) > 0 {
-		_ = unix.MunmapPtr(unsafe.Pointer(&data[0]), uintptr(len(data)))
-	}
-}

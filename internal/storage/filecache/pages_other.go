@@ -5,6 +5,7 @@ package filecache
 import (
 	"errors"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,7 +13,11 @@ import (
 // mapPages maps size bytes of file, or anonymous writable memory if file is nil.
 func mapPages(file *os.File, size int) ([]byte, error) {
 	descriptor, protection, flags := getMappingArguments(file)
-	return unix.Mmap(descriptor, 0, size, protection, flags)
+	start, err := unix.MmapPtr(descriptor, 0, nil, uintptr(size), protection, flags)
+	if err != nil {
+		return nil, err
+	}
+	return unsafe.Slice((*byte)(start), size), nil
 }
 
 const canMovePages = false
@@ -22,5 +27,3 @@ func movePages(_, _ []byte) error { return errors.ErrUnsupported }
 func adviseHugePages([]byte) {}
 
 func populatePages([]byte) {}
-
-func unmapPages(data []byte) { _ = unix.Munmap(data) }

@@ -115,6 +115,7 @@ func (s *Residency) addExtentSizeLocked(mapped *mapping, target *extent, sign in
 	byteCount := int64(sign * len(mapped.getPages(target.firstChunk, target.endChunk)))
 	s.residentBytes, s.extentCount = s.residentBytes+byteCount, s.extentCount+sign
 	memory.AddEvictableBytes(byteCount)
+	s.cache.resources.mappingCount.Add(int64(sign * mappingsPerExtent))
 }
 
 func (s *Residency) evictLocked(r *Range) {
@@ -189,7 +190,7 @@ func (s *Residency) freeCapacityLocked(r *Range, limitBytes int64) bool {
 		}
 		s.evictDownToLocked(limitBytes)
 	}
-	return s.extentCount < maxExtentCount
+	return s.extentCount < maxExtentCount && s.cache.resources.hasCapacityForExtent()
 }
 
 // Run calls Update until ctx ends, and then evicts every range.

@@ -1,0 +1,136 @@
+package query
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+const (
+	// Unanswered reads may take 1/requestMemoryDivisor of the memory limit. Those above maxSmallRequestBytes get half of
+	// that, so that a burst of them refuses no small one.
+	requestMemoryDivisor = 8
+	maxSmallRequestBytes = 64 << 10
+	// The scheduler's bound on the number of reads suffices for frames up to maxUncountedFrameBytes.
+	maxUncountedFrameBytes = 1 << 10
+	// Up to minRequestLimitBytes, an admission does not read the memory limit, which takes a lock.
+	minRequestLimitBytes = 4 << 20
+	// Large frames that are being received and decoded may take 1/receiveMemoryDivisor of the memory limit, which is
+	// divided into receiveUnitCount units because it can change.
+	receiveMemoryDivisor, receiveUnitCount = 16, 1 << 10
+	// The memory of a decoded and compiled node of a filter, of one of its constants, and of a term of a sparse query.
+	filterNodeBytes, filterValueBytes, queryTermBytes = 512, 128, 48
+)
+
+// requestMemory bounds the requests of all connections. Each proxy bounds only its own.
+type requestMemory struct {
+	getLimitBytes func() int64
+	admittedBytes atomic.Int64
+	receiveUnits  *semaphore.Weighted
+}
+
+func newRequestMemory(getLimitBytes func() int64) *requestMemory {
+	return &requestMemory{getLimitBytes: getLimitBytes, receiveUnits: semaphore.NewWeighted(receiveUnitCount)}
+}
+
+// tryAdmit adds byteCount to admittedBytes if it fits. A large request also fits if it would be the only one.
+func (m *requestMemory) tryAdmit(byteCount int64) (isAdmitted bool) {
+	totalBytes := m.admittedBytes.Add(byteCount)
+	if totalBytes <= minRequestLimitBytes {
+		return true
+	}
+	limitBytes := m.getLimitBytes() / requestMemoryDivisor
+	if byteCount > maxSmallRequestBytes {
+		limitBytes /= 2
+	}
+	if totalBytes <= limitBytes || totalBytes-byteCount <= minRequestLimitBytes {
+		return true
+	}
+	m.admittedBytes.Add(-byteCount)
+	return false
+}
+
+// estimateRequestBytes returns the memory of a request from the decoding of its frame to its response.
+func estimateRequestBytes(request *seguepb.ReadRequest, frameBytes int) int64 {
+	// The decoder has a copy of the frame. The vectors and the probes of the search alias it.
+	byteCount := 2*frameBytes - len(request.GetSearch().GetVectors())
+	byteCount += estimateFilterBytes(request.GetFilter()) + estimateFilterBytes(request.GetIteration().GetFilter())
+	byteCount += countSearchTerms(request.GetSearch()) * queryTermBytes
+	byteCount += len(request.GetTermStatistics().GetTerms()) * queryTermBytes
+	for _, sub := range request.GetSubSearches() {
+		byteCount += estimateFilterBytes(sub.GetFilter()) + countSearchTerms(sub.GetSearch())*queryTermBytes
+	}
+	return int64(byteCount)
+}
+
+func countSearchTerms(search *seguepb.Search) (termCount int) {
+	for _, query := range search.GetSparseQueries() {
+		termCount += len(query.GetTerms())
+	}
+	return termCount
+}
+
+func estimateFilterBytes(node *seguepb.Expression) int {
+	if node == nil {
+		return 0
+	}
+	set := node.GetValues()
+	valueCount := len(set.GetIntegers()) + len(set.GetUnsignedIntegers()) + len(set.GetFloats()) +
+		len(set.GetStrings()) + len(set.GetBooleans()) + len(set.GetArrays()) + len(node.GetPath())
+	byteCount := filterNodeBytes + valueCount*filterValueBytes
+	for _, operand := range node.GetOperands() {
+		byteCount += estimateFilterBytes(operand)
+	}
+	return byteCount
+}
+
+// admitRequestMemory counts the request of r until its release.
+func (r *read) admitRequestMemory(frameBytes int) (isAdmitted bool) {
+	if frameBytes <= maxUncountedFrameBytes {
+		return true
+	}
+	byteCount := estimateRequestBytes(r.request, frameBytes)
+	if isAdmitted = r.connection.component.requests.tryAdmit(byteCount); isAdmitted {
+		r.requestBytes = byteCount
+	}
+	return isAdmitted
+}
+
+// receiveReservation is the memory of the large frame that one connection is receiving.
+type receiveReservation struct {
+	node       *requestMemory
+	frameBytes int
+	unitCount  int64
+}
+
+// waitForMemory waits only for other receptions. A refusal is impossible, because a request's ID is at its end.
+func (r *receiveReservation) waitForMemory(ctx context.Context, frameBytes int) (isReserved bool) {
+	r.release()
+	unitBytes := r.node.getLimitBytes()/receiveMemoryDivisor/receiveUnitCount + 1
+	// The decoder copies the frame.
+	unitCount := min(2*int64(frameBytes)/unitBytes, receiveUnitCount)
+	if r.node.receiveUnits.Acquire(ctx, unitCount) != nil {
+		return false
+	}
+	r.frameBytes, r.unitCount = frameBytes, unitCount
+	return true
+}
+
+// releaseIfReceived follows the decoding of frames.
+func (r *receiveReservation) releaseIfReceived(frames [][]byte) {
+	for _, frame := range frames {
+		if len(frame) == r.frameBytes {
+			r.release()
+		}
+	}
+}
+
+func (r *receiveReservation) release() {
+	if r.frameBytes > 0 {
+		r.node.receiveUnits.Release(r.unitCount)
+		r.frameBytes, r.unitCount = 0, 0
+	}
+}

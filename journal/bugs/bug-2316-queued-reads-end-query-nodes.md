@@ -1,0 +1,14 @@
+# BUG-2316: a burst of batch searches ended both query nodes
+
+**Finder.** An independent tester (a model) of the limits.
+
+**Symptom.** 320 searches of 6 MB through eight proxies ended query nodes of 1 GiB.
+
+**Cause.** A node kept every request that it had received. Its queues were bounded by count and by estimated time, and each proxy bounded only its own calls. By reading, each connection also had a buffer for a whole frame, and decoded filters counted nowhere.
+
+**Fix.** The unanswered requests of all connections share an eighth of the memory limit, by their decoded and compiled size. Large ones get half of that, so they refuse no small read, and one always fits. The excess is answered as overloaded.
+Large frames wait for a sixteenth of the limit before their buffer is allocated. They cannot be refused there, because a request's ID is at its end.
+
+**Tests.** `internal/role/query/request_memory_test.go`.
+
+**Cost.** Two atomic additions for a request above 1 KiB. A proxy that is paused within a large frame keeps its share until its connection times out, after 15 to 20 s. If that frame has a thirty-second of the node's memory, the large frames of other proxies wait for it, with the reads behind them.
