@@ -147,7 +147,11 @@ func (r *read) continueSearch() {
 func (r *read) finishSearch(err error) milvusapi.SearchCaller {
 	var result milvusapi.SearchResult
 	caller, results := r.caller, r.reader.results
-	unitCount := r.finishRead(err, func(answers []*call) {
+	recordedError := err
+	if err != nil {
+		recordedError = r.markAbandoned(caller.GetContext(), err)
+	}
+	unitCount := r.finishRead(recordedError, func(answers []*call) {
 		defer unary.RecoverPanic(&err)
 		result = mergeAnswers(&r.readPlan, answers)
 	})

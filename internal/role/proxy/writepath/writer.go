@@ -62,7 +62,7 @@ type Config struct {
 // Metrics receives the outcome of each write.
 type Metrics struct {
 	// RecordResult is called for each admitted write. Overloads counts the others.
-	RecordResult                      func(duration time.Duration, err error)
+	RecordResult                      func(ctx context.Context, duration time.Duration, err error)
 	Overloads, Conflicts, WrittenRows prometheus.Counter
 }
 
@@ -118,7 +118,7 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	if errors.Is(err, errWriteOverload) {
 		w.config.Metrics.Overloads.Inc()
 	} else {
-		w.config.Metrics.RecordResult(time.Since(startTime), err)
+		w.config.Metrics.RecordResult(ctx, time.Since(startTime), err)
 	}
 	if err != nil {
 		return milvusapi.WriteResult{}, err

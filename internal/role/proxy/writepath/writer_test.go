@@ -79,7 +79,7 @@ func newTestWriter(logs LogAppender, generation format.Generation) *Writer {
 		AcquireGeneration: func(context.Context) (format.Generation, error) { return generation, nil },
 		Codecs:            format.Codecs[record.Codec]{recordv1.Codec{}, recordv2.Codec{}},
 		Metrics: Metrics{
-			RecordResult: func(time.Duration, error) {},
+			RecordResult: func(context.Context, time.Duration, error) {},
 			Overloads:    newCounter(), Conflicts: newCounter(), WrittenRows: newCounter(),
 		},
 		MaxWriteBytes: 256 << 20,
