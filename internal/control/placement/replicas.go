@@ -45,7 +45,7 @@ type replicaPlanner struct {
 	nodes       []*queryNode
 	shards      []*shardPlan
 	shardsByKey map[ShardKey]*shardPlan
-	// maxPreferredLoad is maxPreferredLoadFactor times the mean load of the complete assignment.
+	// maxPreferredLoad is maxPreferredLoadFactor times the mean load of the complete assignment, on the nodes that stay.
 	maxPreferredLoad uint64
 	// hasWaitingReplica is set if a missing replica waits for the capacity of its target.
 	hasWaitingReplica bool
@@ -120,7 +120,13 @@ func newReplicaPlanner(nodes []Node, shards []Shard, current Replicas) *replicaP
 		planner.shards = append(planner.shards, shard)
 		planner.shardsByKey[shard.Key] = shard
 	}
-	planner.maxPreferredLoad = uint64(maxPreferredLoadFactor * float64(totalLoad) / float64(max(len(planner.nodes), 1)))
+	remainingCount := 0
+	for _, node := range planner.nodes {
+		if !node.Leaving {
+			remainingCount++
+		}
+	}
+	planner.maxPreferredLoad = uint64(maxPreferredLoadFactor * float64(totalLoad) / float64(max(remainingCount, 1)))
 	return planner
 }
 
