@@ -3007,8 +3007,10 @@ type Assignment struct {
 	HasQueryPeer *bool `protobuf:"varint,7,opt,name=has_query_peer,json=hasQueryPeer,proto3,oneof" json:"has_query_peer,omitempty"`
 	// The coordinators that are live or count as lost, sorted.
 	CoordinatorIds []string `protobuf:"bytes,8,rep,name=coordinator_ids,json=coordinatorIds,proto3" json:"coordinator_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The processes whose latest drain request an operator has cancelled, sorted.
+	CancelledDrainIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=cancelled_drain_incarnations,json=cancelledDrainIncarnations,proto3" json:"cancelled_drain_incarnations,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -3093,6 +3095,13 @@ func (x *Assignment) GetHasQueryPeer() bool {
 func (x *Assignment) GetCoordinatorIds() []string {
 	if x != nil {
 		return x.CoordinatorIds
+	}
+	return nil
+}
+
+func (x *Assignment) GetCancelledDrainIncarnations() []uint64 {
+	if x != nil {
+		return x.CancelledDrainIncarnations
 	}
 	return nil
 }
@@ -3748,7 +3757,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17pending_index_row_count\x18\x02 \x01(\x04R\x14pendingIndexRowCount\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\x03 \x01(\bR\n" +
-	"compacting\"\xea\x02\n" +
+	"compacting\"\xac\x03\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12.\n" +
@@ -3759,7 +3768,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x14withdrawn_permit_ids\x18\x05 \x03(\tR\x12withdrawnPermitIds\x12-\n" +
 	"\x13has_lost_query_node\x18\x06 \x01(\bR\x10hasLostQueryNode\x12)\n" +
 	"\x0ehas_query_peer\x18\a \x01(\bH\x00R\fhasQueryPeer\x88\x01\x01\x12'\n" +
-	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIdsB\x11\n" +
+	"\x0fcoordinator_ids\x18\b \x03(\tR\x0ecoordinatorIds\x12@\n" +
+	"\x1ccancelled_drain_incarnations\x18\t \x03(\x06R\x1acancelledDrainIncarnationsB\x11\n" +
 	"\x0f_has_query_peer\"\x92\x04\n" +
 	"\x0eBucketProgress\x12'\n" +
 	"\x0fendpoint_hashes\x18\x01 \x03(\x06R\x0eendpointHashes\x12)\n" +

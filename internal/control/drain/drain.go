@@ -62,6 +62,8 @@ type Requests struct {
 	capacityWaitTime time.Time
 	// withdrawnIDs has each node that may not know yet that its permit was cancelled.
 	withdrawnIDs map[string]bool
+	// cancelledIncarnations has each process from an operator's cancellation until the next request.
+	cancelledIncarnations map[uint64]bool
 }
 
 // RecordRequest adds a request to the open batch, or begins one.
@@ -107,3 +109,21 @@ func (r *Requests) HasWithdrawal(id string) bool { return r.withdrawnIDs[id] }
 
 // ListWithdrawals returns the value of Assignment.withdrawn_permit_ids.
 func (r *Requests) ListWithdrawals() []string { return slices.Sorted(maps.Keys(r.withdrawnIDs)) }
+
+// SetCancelled records whether an operator has cancelled the latest request for the process with incarnation.
+func (r *Requests) SetCancelled(incarnation uint64, isCancelled bool) {
+	if r.cancelledIncarnations == nil {
+		r.cancelledIncarnations = map[uint64]bool{}
+	}
+	if r.cancelledIncarnations[incarnation] = true; !isCancelled {
+		delete(r.cancelledIncarnations, incarnation)
+	}
+}
+
+// IsCancelled returns the latest value of SetCancelled.
+func (r *Requests) IsCancelled(incarnation uint64) bool { return r.cancelledIncarnations[incarnation] }
+
+// ListCancellations returns the value of Assignment.cancelled_drain_incarnations.
+func (r *Requests) ListCancellations() []uint64 {
+	return slices.Sorted(maps.Keys(r.cancelledIncarnations))
+}

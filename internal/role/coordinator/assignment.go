@@ -57,7 +57,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 			})
 		}
 	}
-	next.WithdrawnPermitIds = s.drains.ListWithdrawals()
+	next.WithdrawnPermitIds, next.CancelledDrainIncarnations = s.drains.ListWithdrawals(), s.listCancellationsLocked()
 	if s.assignment != nil && slices.Equal(next.GetLogOwners(), s.assignment.GetLogOwners()) &&
 		slices.EqualFunc(
 			next.GetDrains(),
@@ -65,6 +65,7 @@ func (s *scheduler) updateAssignmentLocked(shards []*shardState) {
 			func(left, right *seguepb.DrainRecord) bool { return proto.Equal(left, right) },
 		) &&
 		slices.Equal(next.GetWithdrawnPermitIds(), s.assignment.GetWithdrawnPermitIds()) &&
+		slices.Equal(next.GetCancelledDrainIncarnations(), s.assignment.GetCancelledDrainIncarnations()) &&
 		next.GetHasLostQueryNode() == s.assignment.GetHasLostQueryNode() &&
 		next.GetHasQueryPeer() == s.assignment.GetHasQueryPeer() &&
 		slices.Equal(next.GetCoordinatorIds(), s.assignment.GetCoordinatorIds()) &&
@@ -120,6 +121,9 @@ func (s *scheduler) restoreAssignment(stored *seguepb.Assignment) {
 	s.hasQueryPeer = stored.GetHasQueryPeer() || stored.HasQueryPeer == nil && len(stored.GetNodeIds()) > 1
 	for _, id := range stored.GetWithdrawnPermitIds() {
 		s.drains.AddWithdrawal(id)
+	}
+	for _, incarnation := range stored.GetCancelledDrainIncarnations() {
+		s.drains.SetCancelled(incarnation, true)
 	}
 	for _, record := range stored.GetDrains() {
 		if s.nodes[record.GetRegistration().GetId()] == nil {

@@ -49,9 +49,6 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 	}
 	for _, node := range s.listMembersLocked() {
 		id := node.registration.GetId()
-		// Under a committed gate, a newer node may be the one whose predecessor that commit has excluded.
-		result.RollbackAllowed = result.RollbackAllowed ||
-			s.cluster.GetGate().GetState() == gate.Open && node.registration.GetGeneration() > minGeneration
 		fault := cmp.Or(node.describeFault(), s.describeMissingRouteLocked(node), node.describeEjection())
 		if id == s.leaderID {
 			fault = cmp.Or(fault, s.services.DescribeOutage())
@@ -66,7 +63,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 			DecommissionRequested: node.isLeaving,
 			ReplicaCount:          replicaCounts[id],
 			Logs:                  logsByOwner[id],
-			DrainCancelled:        node.isDrainCancelled,
+			DrainCancelled:        s.drains.IsCancelled(node.registration.GetIncarnation()),
 			MemoryUsedBytes:       node.report.GetMemoryUsedBytes(),
 			MemoryLimitBytes:      node.report.GetMemoryLimitBytes(),
 			RequestCounts:         node.report.GetRequestCounts(),
