@@ -10,9 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/buildinfo"
-	"github.com/segue-db/segue/internal/cluster/gate"
 	"github.com/segue-db/segue/internal/ops/admin"
 	"github.com/segue-db/segue/internal/ops/rollout"
 )
@@ -23,6 +21,9 @@ type rolloutFlags struct {
 	command       rollout.CommandConfig
 	inventoryPath string
 	kubernetes    rollout.KubernetesConfig
+	// stage is the latest one that runProcedure has reached, and targetGeneration the generation that it starts.
+	stage            rollout.Stage
+	targetGeneration uint32
 }
 
 // rolloutProcedure is rollout.Upgrade or rollout.Rollback.
@@ -69,7 +70,10 @@ func (f *rolloutFlags) runProcedure(
 	printLine := func(text string) {
 		fmt.Fprintf(command.OutOrStdout(), "%6.1fs %s\n", time.Since(startTime).Seconds(), text)
 	}
-	options.OnStage = func(stage rollout.Stage) { printLine(string(stage)) }
+	options.OnStage = func(stage rollout.Stage) {
+		f.stage = stage
+		printLine(string(stage))
+	}
 	options.OnProgress = func(message string) { printLine("  " + message) }
 	f.command.OnProgress, f.kubernetes.OnProgress = options.OnProgress, options.OnProgress
 	if f.kubernetes.Release != "" {
@@ -78,6 +82,7 @@ func (f *rolloutFlags) runProcedure(
 			return err
 		}
 		options.Generation = platform.GetGeneration()
+		f.targetGeneration = options.Generation
 		printLine(
 			fmt.Sprintf(
 				"target: the pod templates of release %s, generation %d",
@@ -88,7 +93,7 @@ func (f *rolloutFlags) runProcedure(
 		return procedure(ctx, client, platform, options)
 	}
 	options.Generation = cmp.Or(options.Generation, defaultGeneration)
-	f.command.Generation = options.Generation
+	f.command.Generation, f.targetGeneration = options.Generation, options.Generation
 	text, err := os.ReadFile(f.inventoryPath)
 	if err == nil {
 		f.command.Inventory, err = rollout.ParseInventory(string(text))
@@ -125,15 +130,12 @@ func newRunCommand(connection *connectionFlags) *cobra.Command {
 			}
 		}
 		err = flags.runProcedure(ctx, client, command, rollout.Upgrade, admin.FindNewestGeneration(cluster))
-		if errors.Is(err, rollout.ErrHalted) {
-			remedy := "`seguectl upgrade rollback`"
-			if release := flags.kubernetes.Release; release != "" {
-				remedy = fmt.Sprintf(
-					"`helm rollback %s` and then `seguectl upgrade rollback --kubernetes %[1]s`",
-					release,
-				)
-			}
-			return fmt.Errorf("%w\nRepeat the command to continue, or run %s", err, remedy)
+		if errors.Is(err, rollout.ErrHalted) || err != nil && flags.stage != "" && ctx.Err() == nil {
+			statusContext, cancel := context.WithTimeout(ctx, remedyStatusTimeout)
+			defer cancel()
+			current, _ := client.GetStatus(statusContext)
+			writeGeneration := max(cluster.GetWriteGeneration(), current.GetWriteGeneration())
+			return fmt.Errorf("%w\nRepeat the command to continue%s", err, flags.formatRemedy(cluster, writeGeneration))
 		}
 		return err
 	}
@@ -168,40 +170,23 @@ func newRollbackCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if flags.kubernetes.Release == "" && flags.options.Generation == 0 && flags.command.Build == "" {
-			if err := checkDefaultRollbackTarget(cluster); err != nil {
+		var generation uint32
+		if flags.kubernetes.Release == "" && flags.options.Generation == 0 {
+			if generation, err = findRollbackGeneration(cluster, flags.command.Build); err != nil {
 				return err
 			}
 		}
-		return flags.runProcedure(ctx, client, command, rollout.Rollback, cluster.GetWriteGeneration())
+		return flags.runProcedure(ctx, client, command, rollout.Rollback, generation)
 	}
 	command := &cobra.Command{
 		Use:   "rollback",
 		Short: "Cancel a finalization, and restart every node on the previous release",
 		Long: "Cancels a finalization, and restarts every node on the generation that the cluster writes, or with --build\n" +
-			"on an earlier build of it. Under a committed gate, it needs --to or --build. With --kubernetes, run\n" +
+			"on an earlier build of it. Once generation 2 is written, it needs --to or --build. With --kubernetes, run\n" +
 			"`helm rollback` first. Repeat it to continue.",
 		Args: cobra.NoArgs,
 		RunE: connection.runWithClient(run),
 	}
 	flags.addTo(command)
 	return command
-}
-
-// checkDefaultRollbackTarget refuses a rollback without --to and --build unless the write generation is known to be
-// that of the previous release. A leader up to 0.6.0 can report RollbackAllowed under a committed gate.
-func checkDefaultRollbackTarget(cluster *seguepb.ClusterStatus) error {
-	if cluster.GetRollbackAllowed() && cluster.GetGate() != "committed" {
-		return nil
-	}
-	generation := cluster.GetWriteGeneration()
-	remedy := fmt.Sprintf("pass --to %d or --build to restart the nodes on binaries that the gate admits", generation)
-	switch generation {
-	case gate.DowngradeTarget:
-		remedy = "wait for the end of `seguectl downgrade`"
-	case gate.DowngradeTarget + 1:
-		remedy = fmt.Sprintf("generation %d needs `seguectl downgrade` first; or %s", gate.DowngradeTarget, remedy)
-	}
-	return fmt.Errorf("the rollback is %w: the gate is %s at generation %d; %s",
-		admin.ErrRefused, cluster.GetGate(), generation, remedy)
 }

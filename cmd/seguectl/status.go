@@ -132,10 +132,11 @@ func printStatus(output io.Writer, report admin.Report, listsShards bool) error 
 	return table.Flush()
 }
 
-// formatRollback adds the oldest generation that may start, if the gate is committed and a node is newer.
+// formatRollback adds the oldest generation that may start, if a commit has excluded an earlier one and a node is newer.
 func formatRollback(report admin.Report) string {
 	isNewer := func(node admin.NodeReport) bool { return node.Generation > report.WriteGeneration }
-	if report.Gate == "committed" && slices.ContainsFunc(report.Nodes, isNewer) {
+	isCommitted := report.Gate == "committed" || report.Gate == "open" && report.WriteGeneration > 1
+	if isCommitted && slices.ContainsFunc(report.Nodes, isNewer) {
 		return fmt.Sprintf("false (generation %d may start, and no earlier one)", report.WriteGeneration)
 	}
 	return strconv.FormatBool(report.RollbackAllowed)

@@ -44,9 +44,6 @@ CASES = [
     ("BUG-2501", "go_write_fails_after_balancer_refusal"),
     ("BUG-1140", "node_iterator_ends_after_rollback"),
     ("BUG-2329", "rejected_chunk_stalls_other_writes"),
-    ("BUG-2423", "kubernetes_run_fails_with_interactive_delete"),
-    ("BUG-2407", "unconnected_canary_hangs_run_and_rollback"),
-    ("BUG-2421", "decommission_puts_replicas_in_one_zone"),
 ]
 # These faults depend on a race, a latency or a peak of memory.
 INTERMITTENT_CASES = [
@@ -57,7 +54,6 @@ INTERMITTENT_CASES = [
     ("BUG-2316", "queued_reads_exhaust_query_memory"),
     ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
-    ("BUG-2413", "canceled_searches_halt_healthy_upgrade"),
 ]
 FIXED_CASES = [
     "stalled_log_reader_hangs_leader",

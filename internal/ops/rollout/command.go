@@ -123,6 +123,7 @@ func (p *CommandPlatform) ListNodes(_ context.Context, status *seguepb.ClusterSt
 		node := Node{ID: entry.ID, Role: entry.Role, Status: admin.FindNode(status, entry.ID)}
 		registration, command := node.Status.GetRegistration(), p.commands[entry.ID]
 		node.IsStopping = command != nil && node.Status != nil && command.incarnation == registration.GetIncarnation()
+		node.IsStartPending = node.Status == nil && command == nil
 		if node.IsStopping {
 			node.Command = CommandRunning
 			if command.isDone() {

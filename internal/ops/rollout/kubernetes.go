@@ -2,9 +2,11 @@ package rollout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -26,6 +28,9 @@ const (
 )
 
 const (
+	containerName = "segue"
+	// programTimeout bounds one call of kubectl or helm. Nodes may be drained meanwhile.
+	programTimeout = 30 * time.Second
 	// listingLifetime bounds the rate of kubectl calls.
 	listingLifetime     = 500 * time.Millisecond
 	kubectlAttemptCount = 5
@@ -76,11 +81,14 @@ type kubernetesObject struct {
 	Status struct {
 		ObservedGeneration int64
 		UpdateRevision     string
-		ContainerStatuses  []struct {
-			RestartCount int
-			State        struct{ Running *struct{} }
-		}
+		ContainerStatuses  []containerStatus
 	}
+}
+
+type containerStatus struct {
+	Name         string
+	RestartCount int
+	State        struct{ Running *struct{} }
 }
 
 // NewKubernetesPlatform reads the release, and changes nothing.
@@ -144,7 +152,11 @@ func (p *KubernetesPlatform) runKubectl(ctx context.Context, input string, argum
 
 // runProgram returns the program's output. Its error omits flags.
 func runProgram(ctx context.Context, program, input string, flags []string, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, programTimeout, fmt.Errorf("no result within %s", programTimeout))
+	defer cancel()
 	command := exec.CommandContext(ctx, program, append(flags, arguments...)...)
+	// The operator's preferences can change the defaults of kubectl's flags. A credential plugin can outlive kubectl.
+	command.Env, command.WaitDelay = append(os.Environ(), "KUBERC=off"), programTimeout
 	var errorOutput bytes.Buffer
 	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
 	output, err := command.Output()
@@ -153,7 +165,7 @@ func runProgram(ctx context.Context, program, input string, flags []string, argu
 			"%s %s: %w: %s",
 			program,
 			strings.Join(arguments, " "),
-			err,
+			cmp.Or(context.Cause(ctx), err),
 			bytes.TrimSpace(errorOutput.Bytes()),
 		)
 	}
@@ -222,9 +234,17 @@ func (p *KubernetesPlatform) ListNodes(ctx context.Context, status *seguepb.Clus
 	return nodes, nil
 }
 
-func (o kubernetesObject) isRunning() bool {
-	return len(o.Status.ContainerStatuses) > 0 && o.Status.ContainerStatuses[0].State.Running != nil
+// getServerStatus returns the zero status before the kubelet has set one. A pod can also have injected containers.
+func (o kubernetesObject) getServerStatus() containerStatus {
+	for _, status := range o.Status.ContainerStatuses {
+		if status.Name == containerName {
+			return status
+		}
+	}
+	return containerStatus{}
 }
+
+func (o kubernetesObject) isRunning() bool { return o.getServerStatus().State.Running != nil }
 
 // StopNodes implements Platform. It deletes the StatefulSet of a retired role once each of its running pods has a permit.
 func (p *KubernetesPlatform) StopNodes(ctx context.Context, nodes []Node) error {
@@ -284,10 +304,10 @@ func (p *KubernetesPlatform) SuperviseNodes(ctx context.Context, isRestarting bo
 		if node.Action == Restart && !node.IsStopping && !pod.isRunning() {
 			return p.deletePod(ctx, pod)
 		}
-		if node.Action != Keep || len(pod.Status.ContainerStatuses) == 0 {
+		if node.Action != Keep || pod.getServerStatus().Name == "" {
 			continue
 		}
-		restartCount := pod.Status.ContainerStatuses[0].RestartCount
+		restartCount := pod.getServerStatus().RestartCount
 		if firstCount, isKnown := p.firstRestartCounts[pod.Metadata.UID]; !isKnown {
 			p.firstRestartCounts[pod.Metadata.UID] = restartCount
 		} else if restartCount-firstCount >= maxContainerRestartCount {

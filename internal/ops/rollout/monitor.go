@@ -51,6 +51,13 @@ type monitor struct {
 	callCounts map[string]outcomeCounts
 }
 
+// hasCalls reports whether checkCalls has a call to judge.
+func (m *monitor) hasCalls(nodes []Node) bool {
+	return slices.ContainsFunc(nodes, func(node Node) bool {
+		return m.callCounts[node.Status.GetRegistration().GetAddress()].requestCount > 0
+	})
+}
+
 // checkCalls returns ErrHalted if the proxies have used few answers of one of nodes. The clients notice nothing of
 // such a node while another replica answers in its place.
 func (m *monitor) checkCalls(nodes []Node) error {

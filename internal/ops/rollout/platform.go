@@ -30,6 +30,8 @@ type Node struct {
 	Status *seguepb.NodeStatus
 	// IsStopping is set once the process has been told to stop.
 	IsStopping bool
+	// IsStartPending is set for an absent node that a later call of SuperviseNodes starts.
+	IsStartPending bool
 	// Command is the state of the command that IsStopping refers to. Unlike a signal, it may have no effect.
 	Command CommandState
 }
@@ -52,7 +54,7 @@ type Platform interface {
 	// ListNodes omits the nodes that have been retired. status is nil if no coordinator answers.
 	// It may return the nodes beside an error.
 	ListNodes(ctx context.Context, status *seguepb.ClusterStatus) ([]Node, error)
-	// StopNodes begins the Action of nodes, which have drain permits. It may leave some for a later call.
+	// StopNodes begins the Action of nodes, which have drain permits or have not joined. It may leave some for a later call.
 	StopNodes(ctx context.Context, nodes []Node) error
 	// SuperviseNodes starts the nodes of the last listing that have exited, on the target if isRestarting is set.
 	// It fails if a node cannot be started.

@@ -16,30 +16,39 @@ import (
 
 func (r *rollout) restartAll(ctx context.Context) (err error) {
 	r.reportStage(StageStarted)
-	r.isRestarting = true
+	r.isAdmitted, r.isRestarting = true, true
 	defer func() {
-		if err != nil {
+		if r.isRestarting = false; err != nil {
 			err = errors.Join(err, r.withdrawDrainRequests(ctx))
 		}
 	}()
 	if err := r.platform.AddNodes(ctx); err != nil {
 		return err
 	}
-	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.checkNewNodesReady)); err != nil {
+	startTime := time.Now()
+	waitForNewNodes := func(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
+		blocker, err := r.checkNewNodesReady(ctx, nodes, status)
+		// The release that a rollback removes may be what keeps a node from becoming ready.
+		if r.isRollback && status != nil && time.Since(startTime) > r.getUnjoinedDelay() {
+			return "", nil
+		}
+		return blocker, err
+	}
+	if err := r.runSteps(ctx, waitForNewNodes); err != nil {
 		return err
 	}
 	r.reportStage(StageDraining)
 	steps := []step{r.restartOldNodes, r.retireNodes, r.checkReplicated}
 	if duration := r.options.CanaryDuration; duration > 0 {
 		if len(selectNodes(r.nodes, Restart)) > 0 {
-			steps = slices.Insert(steps, 0, r.restartCanaries, r.newObserver(duration))
+			if err := r.runCanaryStage(ctx); err != nil {
+				return err
+			}
 		}
 		steps = append(steps, r.newObserver(min(duration, monitorWindow)))
 	}
-	for _, next := range steps {
-		if err := r.repeatStep(ctx, refuseDecommissionedNodes(next)); err != nil {
-			return err
-		}
+	if err := r.runSteps(ctx, steps...); err != nil {
+		return err
 	}
 	r.reportStage(StageRestarted)
 	if !r.hasOutdatedNodes {
@@ -47,6 +56,16 @@ func (r *rollout) restartAll(ctx context.Context) (err error) {
 			"no node was restarted, because each one already has the target. To apply changed flags, " +
 				"node tokens, CA files or S3 keys, send SIGTERM to the nodes; on Kubernetes, run helm upgrade first",
 		)
+	}
+	return nil
+}
+
+// runSteps completes steps of the restart in their order.
+func (r *rollout) runSteps(ctx context.Context, steps ...step) error {
+	for _, next := range steps {
+		if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.restartUnjoinedNodes(next))); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -160,51 +179,6 @@ func (r *rollout) checkNewNodesReady(ctx context.Context, nodes []Node, status *
 	return "", nil
 }
 
-// restartCanaries restarts one node of each role that has none on the target.
-func (r *rollout) restartCanaries(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
-	blocker, _ := r.checkNewNodesReady(ctx, nodes, status)
-	coveredRoles := map[string]bool{}
-	for _, node := range selectNodes(nodes, Keep) {
-		coveredRoles[node.Role] = true
-	}
-	var canaries []Node
-	for _, node := range selectNodes(nodes, Restart) {
-		if !coveredRoles[node.Role] {
-			coveredRoles[node.Role], canaries = true, append(canaries, node)
-		}
-	}
-	if len(canaries) == 0 {
-		return blocker, nil
-	}
-	return r.drainNextNodes(ctx, canaries, blocker)
-}
-
-// newObserver returns a step that ends when the new nodes have been ready for duration without a break.
-func (r *rollout) newObserver(duration time.Duration) step {
-	var startTime time.Time
-	return func(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
-		if blocker, _ := r.checkNewNodesReady(ctx, nodes, status); blocker != "" {
-			startTime = time.Time{}
-			return blocker, nil
-		}
-		if startTime.IsZero() {
-			startTime = time.Now()
-			clear(r.monitor.callCounts)
-		}
-		switch remaining := duration - time.Since(startTime); {
-		case remaining > 0 && !r.hasOutdatedNodes:
-			return fmt.Sprintf("the nodes are observed for %s more", remaining.Round(time.Second)), nil
-		case remaining > 0:
-			return fmt.Sprintf("the restarted nodes are observed for %s more", remaining.Round(time.Second)), nil
-		case duration < monitorWindow:
-			// The first calls of a node are slow.
-			return "", nil
-		default:
-			return "", r.monitor.checkCalls(selectNodes(nodes, Keep))
-		}
-	}
-}
-
 func (r *rollout) restartOldNodes(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {
 	blocker, _ := r.checkNewNodesReady(ctx, nodes, status)
 	if status == nil {
@@ -233,9 +207,12 @@ func (r *rollout) drainNodes(ctx context.Context, nodes []Node) (blocker string,
 	var unrequestedIDs []string
 	for _, node := range nodes {
 		switch {
-		case node.Status == nil || node.IsStopping:
-		case node.Status.GetDrainPermitted():
+		case node.IsStopping:
+		case node.Status.GetDrainPermitted() || node.Action == Retire && r.isUnjoined(node):
 			permitted = append(permitted, node)
+		case node.Status == nil || !r.histories[node.ID].unjoinedTime.IsZero():
+			// The leader would refuse the whole request for a node that has not reported.
+			blocker = node.ID + " has not joined"
 		case !node.Status.GetDrainRequested():
 			unrequestedIDs = append(unrequestedIDs, node.ID)
 		case node.Status.GetDrainBlocker() != "":
@@ -250,17 +227,23 @@ func (r *rollout) drainNodes(ctx context.Context, nodes []Node) (blocker string,
 		return "", err
 	}
 	if len(unrequestedIDs) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		requestDrain := r.client.RequestDrain
-		if r.requestTime = time.Now(); r.isRollback {
-			requestDrain = r.client.RequestRollbackDrain
-		}
-		if _, err := requestDrain(ctx, unrequestedIDs); err != nil {
-			blocker = err.Error()
-		}
+		blocker = cmp.Or(r.requestDrains(ctx, unrequestedIDs), blocker)
 	}
 	return fmt.Sprintf("%d nodes to drain (%s)", len(nodes), cmp.Or(blocker, nodes[0].ID)), nil
+}
+
+// requestDrains returns the call's error as a blocker, or "".
+func (r *rollout) requestDrains(ctx context.Context, ids []string) string {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	requestDrain := r.client.RequestDrain
+	if r.requestTime = time.Now(); r.isRollback {
+		requestDrain = r.client.RequestRollbackDrain
+	}
+	if _, err := requestDrain(ctx, ids); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func (r *rollout) retireNodes(ctx context.Context, nodes []Node, status *seguepb.ClusterStatus) (string, error) {

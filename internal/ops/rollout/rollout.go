@@ -67,8 +67,9 @@ type Options struct {
 	// OneAtATime drains the next node only when the previous one is ready.
 	OneAtATime bool
 	// CanaryDuration, if positive, is how long one node of each role runs the target before the others restart.
+	// Rollback ignores it.
 	CanaryDuration time.Duration
-	// StartTimeout, if positive, bounds the time for which a node of the target may be unregistered.
+	// StartTimeout, if positive, bounds the waits of describeProblem, and that for a status during the restarts.
 	StartTimeout time.Duration
 	Limits       Limits
 	// PollInterval is the delay between two status calls. The default is defaultPollInterval.
@@ -85,15 +86,17 @@ type rollout struct {
 	platform Platform
 	options  Options
 	monitor  monitor
-	// isRestarting is set once the gate admits the target.
-	isRestarting bool
-	isRollback   bool
+	// isAdmitted is set once the gate admits the target, and isRestarting from then until StageRestarted.
+	isAdmitted, isRestarting bool
+	isRollback               bool
 	// requestTime is when drainNodes last requested permits.
 	requestTime time.Time
 	// hasOutdatedNodes is set once a listing has had a node to restart or to retire.
 	hasOutdatedNodes bool
-	// absenceTimes holds, by node ID, since when a node of the target is unregistered.
-	absenceTimes map[string]time.Time
+	// histories is by node ID.
+	histories map[string]*nodeHistory
+	// listingTime is the time of the latest poll, and statusTime that of the latest one with a status.
+	listingTime, statusTime time.Time
 	// nodes is the latest listing that had a status.
 	nodes []Node
 	// cancellationMessage is the latest report of cancelDrains.
@@ -107,7 +110,7 @@ func newRollout(client Client, platform Platform, options Options) *rollout {
 	options.PollInterval = cmp.Or(options.PollInterval, defaultPollInterval)
 	return &rollout{
 		client: client, platform: platform, options: options, monitor: monitor{limits: options.Limits},
-		absenceTimes: map[string]time.Time{},
+		histories: map[string]*nodeHistory{},
 	}
 }
 
@@ -149,6 +152,7 @@ func Rollback(ctx context.Context, client Client, platform Platform, options Opt
 			return err
 		}
 	}
+	options.CanaryDuration = 0
 	r := newRollout(client, platform, options)
 	r.isRollback = true
 	if err := r.repeatStep(ctx, refuseDecommissionedNodes(r.reopenGate)); err != nil {
@@ -172,6 +176,8 @@ func (r *rollout) reportProgress(message string) {
 // repeatStep runs next until it is complete. Meanwhile it checks the limits, and starts the nodes that have exited.
 func (r *rollout) repeatStep(ctx context.Context, next step) error {
 	reportTime := time.Now()
+	// A callback between two steps may have blocked.
+	r.listingTime, r.statusTime = reportTime, reportTime
 	for {
 		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, _ := r.client.GetStatus(callContext)
@@ -183,15 +189,18 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 		r.hasOutdatedNodes = r.hasOutdatedNodes || len(selectNodes(nodes, Keep)) < len(nodes)
 		if status != nil {
 			r.nodes = nodes
-			if err := cmp.Or(r.monitor.checkStatus(status, time.Now()), r.checkStartTimes(nodes)); err != nil {
+			if err := r.monitor.checkStatus(status, time.Now()); err != nil {
 				return err
 			}
+		}
+		if err := r.recordNodes(nodes, status, time.Now()); err != nil {
+			return err
 		}
 		blocker, err := next(ctx, nodes, status)
 		if err != nil || blocker == "" {
 			return err
 		}
-		if err := r.platform.SuperviseNodes(ctx, r.isRestarting); err != nil {
+		if err := r.platform.SuperviseNodes(ctx, r.isAdmitted); err != nil {
 			return err
 		}
 		if time.Since(reportTime) > progressInterval {
@@ -202,24 +211,6 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 			return fmt.Errorf("%s: %w", blocker, err)
 		}
 	}
-}
-
-// checkStartTimes halts a rollout whose nodes do not return. The coordinator would otherwise move their replicas
-// after its restart timeout, and permit the next wave on fewer nodes.
-func (r *rollout) checkStartTimes(nodes []Node) error {
-	absenceTimes := map[string]time.Time{}
-	for _, node := range nodes {
-		if node.Action != Keep || node.Status != nil || r.options.StartTimeout == 0 {
-			continue
-		}
-		absenceTimes[node.ID] = cmp.Or(r.absenceTimes[node.ID], time.Now())
-		if time.Since(absenceTimes[node.ID]) > r.options.StartTimeout {
-			return fmt.Errorf("%w: %s has not joined the cluster within %s; read its log",
-				ErrHalted, node.ID, r.options.StartTimeout)
-		}
-	}
-	r.absenceTimes = absenceTimes
-	return nil
 }
 
 func (r *rollout) checkTargetIsAdmitted(_ context.Context, _ []Node, status *seguepb.ClusterStatus) (string, error) {
