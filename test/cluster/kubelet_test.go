@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	namespacePath   = "/api/v1/namespaces/default"
-	kubeletInterval = 100 * time.Millisecond
+	namespacePath         = "/api/v1/namespaces/default"
+	kubeletInterval       = 100 * time.Millisecond
+	containerRestartDelay = time.Second
 )
 
 // testKubelet binds each pod to a node, and runs it as a process whose image is the path of a binary. A pod gets a
@@ -34,8 +35,10 @@ const (
 type testKubelet struct {
 	serverURL, token, directory string
 	client                      *http.Client
-	// addressPrefix is the first two bytes of every pod's address.
+	// addressPrefix is the first three bytes of every pod's address.
 	addressPrefix string
+	// restartsContainers makes the exit of a process no error.
+	restartsContainers atomic.Bool
 
 	mutex sync.Mutex
 	// pods is by UID.
@@ -47,13 +50,17 @@ type testPod struct {
 	process                *exec.Cmd
 	exited                 chan struct{}
 	isReady, isTerminating bool
+	restartCount           int
+	// restartTime is when a process that has exited starts again, or zero.
+	restartTime time.Time
 }
 
-func newTestKubelet(serverURL, token, directory string, tlsConfig *tls.Config) *testKubelet {
+// newTestKubelet derives the pods' addresses from basePort, which no parallel test has.
+func newTestKubelet(serverURL, token, directory string, basePort int, tlsConfig *tls.Config) *testKubelet {
 	return &testKubelet{
 		serverURL: serverURL, token: token, directory: directory, pods: map[string]*testPod{},
 		client:        &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: 30 * time.Second},
-		addressPrefix: fmt.Sprintf("127.%d", 100+rand.IntN(100)),
+		addressPrefix: fmt.Sprintf("127.%d.%d", basePort>>8, basePort&255),
 	}
 }
 
@@ -112,13 +119,18 @@ func (k *testKubelet) reconcilePod(object gjson.Result) error {
 	case isDeleted && (pod == nil || pod.hasExited()):
 		_, err := k.callServer(http.MethodDelete, path+"?gracePeriodSeconds=0", "")
 		return err
+	case pod.hasExited() && k.restartsContainers.Load():
+		return k.restartContainer(pod, name)
 	case pod.hasExited():
 		return fmt.Errorf("pod %s has exited: %s", name, pod.process.ProcessState)
 	case isDeleted && !pod.isTerminating:
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
 		pod.isTerminating = true
-		return pod.process.Process.Signal(syscall.SIGTERM)
+		if err := pod.process.Process.Signal(syscall.SIGTERM); !errors.Is(err, os.ErrProcessDone) {
+			return err
+		}
+		return nil
 	}
 	container := object.Get("spec.containers.0")
 	response, err := k.client.Get(fmt.Sprintf("http://%s:%d%s",
@@ -127,14 +139,34 @@ func (k *testKubelet) reconcilePod(object gjson.Result) error {
 	if isReady == pod.isReady && object.Get("status.phase").Str == "Running" {
 		return nil
 	}
+	return k.patchStatus(pod, name, isReady, "running")
+}
+
+func (k *testKubelet) patchStatus(pod *testPod, name string, isReady bool, state string) error {
 	k.mutex.Lock()
 	pod.isReady = isReady
 	k.mutex.Unlock()
-	_, err = k.callServer(http.MethodPatch, path+"/status", fmt.Sprintf(
+	_, err := k.callServer(http.MethodPatch, namespacePath+"/pods/"+name+"/status", fmt.Sprintf(
 		`{"status":{"phase":"Running","conditions":[{"type":"Ready","status":%q}],`+
-			`"containerStatuses":[{"name":"segue","ready":%t,"state":{"running":{}}}]}}`,
-		map[bool]string{true: "True", false: "False"}[isReady], isReady))
+			`"containerStatuses":[{"name":"segue","ready":%t,"restartCount":%d,"state":{%q:{}}}]}}`,
+		map[bool]string{true: "True", false: "False"}[isReady], isReady, pod.restartCount, state))
 	return err
+}
+
+// restartContainer starts the process of pod again, containerRestartDelay after its exit.
+func (k *testKubelet) restartContainer(pod *testPod, name string) error {
+	if pod.restartTime.IsZero() {
+		pod.restartTime = time.Now().Add(containerRestartDelay)
+		return k.patchStatus(pod, name, false, "waiting")
+	}
+	if time.Now().Before(pod.restartTime) {
+		return nil
+	}
+	pod.restartTime, pod.restartCount = time.Time{}, pod.restartCount+1
+	if err := k.startProcess(pod, name, pod.process.Path, pod.process.Env); err != nil {
+		return err
+	}
+	return k.patchStatus(pod, name, false, "running")
 }
 
 func (p *testPod) hasExited() bool {
@@ -191,8 +223,7 @@ func (k *testKubelet) readSecret(name string) (map[string]string, error) {
 func (k *testKubelet) startPod(object gjson.Result) error {
 	container, name := object.Get("spec.containers.0"), object.Get("metadata.name").Str
 	pod := &testPod{
-		ip: fmt.Sprintf("%s.0.%d", k.addressPrefix, len(k.pods)+1), role: container.Get("args.0").Str,
-		exited: make(chan struct{}),
+		ip: fmt.Sprintf("%s.%d", k.addressPrefix, len(k.pods)+1), role: container.Get("args.0").Str,
 	}
 	directories, err := k.createMounts(object)
 	if err != nil {
@@ -215,27 +246,35 @@ func (k *testKubelet) startPod(object gjson.Result) error {
 		}
 		variables[variable.Get("name").Str] = value
 	}
-	pod.process = exec.Command(container.Get("image").Str, pod.role)
-	pod.process.Env = []string{"GOMAXPROCS=2"}
+	environment := []string{"GOMAXPROCS=2"}
 	for variableName, value := range variables {
-		pod.process.Env = append(pod.process.Env, variableName+"="+value)
+		environment = append(environment, variableName+"="+value)
 	}
+	if err := k.startProcess(pod, name, container.Get("image").Str, environment); err != nil {
+		return err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.pods[object.Get("metadata.uid").Str] = pod
+	return nil
+}
+
+func (k *testKubelet) startProcess(pod *testPod, name, image string, environment []string) error {
 	logFile, err := os.OpenFile(filepath.Join(k.directory, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	pod.process.Stdout, pod.process.Stderr = logFile, logFile
-	if err := pod.process.Start(); err != nil {
+	process, exited := exec.Command(image, pod.role), make(chan struct{})
+	process.Env, process.Stdout, process.Stderr = environment, logFile, logFile
+	if err := process.Start(); err != nil {
 		return err
 	}
+	pod.process, pod.exited = process, exited
 	go func() {
-		_ = pod.process.Wait()
-		close(pod.exited)
+		_ = process.Wait()
+		close(exited)
 	}()
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.pods[object.Get("metadata.uid").Str] = pod
 	return nil
 }
 

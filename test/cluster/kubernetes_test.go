@@ -29,6 +29,7 @@ type kubernetesTest struct {
 	*testCluster
 	directory   string
 	environment []string
+	kubelet     *testKubelet
 }
 
 func (k *kubernetesTest) newCommand(program string, arguments ...string) *exec.Cmd {
@@ -106,7 +107,8 @@ func startKubernetes(t *testing.T) *kubernetesTest {
 	)
 	tlsConfig, err := state.LoadTLSConfig()
 	require.NoError(t, err)
-	kubelet := newTestKubelet("https://"+address, state.Token, k.directory, tlsConfig)
+	kubelet := newTestKubelet("https://"+address, state.Token, k.directory, state.Config.BasePort, tlsConfig)
+	k.kubelet = kubelet
 	require.Eventually(t, func() bool {
 		_, err := kubelet.callServer(http.MethodGet, namespacePath, "")
 		return err == nil
