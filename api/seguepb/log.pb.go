@@ -770,8 +770,10 @@ type AppendResponse struct {
 	// that have revoked its token, up to the admission number last_revocation. An empty one matches every row.
 	RevocationFilters [][]byte `protobuf:"bytes,6,rep,name=revocation_filters,json=revocationFilters,proto3" json:"revocation_filters,omitempty"`
 	LastRevocation    uint64   `protobuf:"varint,7,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// INVALID: the size of the chunk with only this request, if the bucket has rejected it as too large.
+	RejectedChunkBytes uint64 `protobuf:"varint,8,opt,name=rejected_chunk_bytes,json=rejectedChunkBytes,proto3" json:"rejected_chunk_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -842,6 +844,13 @@ func (x *AppendResponse) GetRevocationFilters() [][]byte {
 func (x *AppendResponse) GetLastRevocation() uint64 {
 	if x != nil {
 		return x.LastRevocation
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetRejectedChunkBytes() uint64 {
+	if x != nil {
+		return x.RejectedChunkBytes
 	}
 	return 0
 }
@@ -2034,7 +2043,7 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\x11matches_id_prefix\x18\a \x01(\bR\x0fmatchesIdPrefix\x122\n" +
 	"\x15ignores_plain_appends\x18\b \x01(\bR\x13ignoresPlainAppends\x12\"\n" +
 	"\rcan_omit_rows\x18\t \x01(\bR\vcanOmitRows\x12!\n" +
-	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\"\x86\x02\n" +
+	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\"\xb8\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.segue.AppendOutcomeR\aoutcome\x12+\n" +
@@ -2042,7 +2051,8 @@ const file_seguepb_log_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12-\n" +
 	"\x12revocation_filters\x18\x06 \x03(\fR\x11revocationFilters\x12'\n" +
-	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocationJ\x04\b\x04\x10\x05\"H\n" +
+	"\x0flast_revocation\x18\a \x01(\x04R\x0elastRevocation\x120\n" +
+	"\x14rejected_chunk_bytes\x18\b \x01(\x04R\x12rejectedChunkBytesJ\x04\b\x04\x10\x05\"H\n" +
 	"\x12AppendBatchRequest\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.segue.AppendIfRequestR\brequests\"q\n" +
 	"\x13AppendBatchResponse\x12+\n" +
