@@ -155,6 +155,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Add-ons that send an idempotency key](protocol/idempotency-add-ons.md)
 - [The gRPC transport of the public port](protocol/public-transport.md)
 - [Admission before a request is read](protocol/request-admission.md)
+- [A call reserves the sum of its expansions](protocol/request-memory.md)
 - [Recognizing a resend](protocol/resends.md)
 - [JSON for vectors in REST v2](protocol/rest-json.md)
 - [Users and roles](protocol/users-and-roles.md)

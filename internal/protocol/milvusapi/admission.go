@@ -15,7 +15,7 @@ const (
 	// BodyTimeout bounds how long a request that is still arriving holds its reservation.
 	BodyTimeout = 60 * time.Second
 	// maxUnscannedBytes is the size up to which a message is not scanned for its expansion.
-	maxUnscannedBytes = 16 << 10
+	maxUnscannedBytes = 1 << 10
 	// requestOverheadBytes covers the stream and the goroutine of a request.
 	requestOverheadBytes = 8 << 10
 )

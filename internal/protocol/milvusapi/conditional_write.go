@@ -62,7 +62,7 @@ func indexLastRows(keys *column.Column) map[string]int {
 // differs from the element of rows that lastRows selects.
 func (s *Server) countEqualRows(
 	ctx context.Context, collection *Collection, keys *column.Column, rows column.Batch, lastRows map[string]int,
-) (int, error) {
+) (storedCount int, err error) {
 	options := makeKeyLookup(collection, keys)
 	rows = slices.DeleteFunc(slices.Clone(rows), func(values column.Column) bool {
 		return schema.FindField(getSchema(collection), values.FieldID).GetHidden() == schema.WriteTimeField
@@ -70,19 +70,27 @@ func (s *Server) countEqualRows(
 	for _, values := range rows[1:] {
 		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
 	}
-	stored, err := s.backend.Query(ctx, collection, options)
-	if err != nil {
-		return 0, err
-	}
+	err = runWithResultMemory(ctx, func(ctx context.Context) error {
+		stored, err := s.backend.Query(ctx, collection, options)
+		if err != nil {
+			return err
+		}
+		storedCount = stored.Len()
+		return checkEqualRows(stored, rows, lastRows)
+	})
+	return storedCount, err
+}
+
+func checkEqualRows(stored, rows column.Batch, lastRows map[string]int) error {
 	for storedRow := range stored.Len() {
 		row := lastRows[string(stored.Keys().Bytes(storedRow))]
 		for index := range stored {
 			actual, expected := &stored[index], &rows[index]
 			isEqual := bytes.Equal(actual.Bytes(storedRow), expected.Bytes(row))
 			if !isEqual || actual.IsNull(storedRow) != expected.IsNull(row) {
-				return 0, ErrKeyHoldsOtherValues
+				return ErrKeyHoldsOtherValues
 			}
 		}
 	}
-	return stored.Len(), nil
+	return nil
 }

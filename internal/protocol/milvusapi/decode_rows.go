@@ -17,7 +17,8 @@ func decodeRows(
 	reservation *Reservation, collectionSchema *seguepb.Schema, fieldsData []*schemapb.FieldData, rowCount int,
 ) (column.Batch, error) {
 	omittedBytes := countOmittedBytes(collectionSchema, fieldsData, rowCount)
-	if err := reservation.reserveExpansion(rowCopyCount * omittedBytes); err != nil {
+	memory := expansion{reservation: reservation}
+	if err := memory.setSize(rowCopyCount * omittedBytes); err != nil {
 		return nil, err
 	}
 	rows, err := ConvertRows(collectionSchema, fieldsData, rowCount)
@@ -27,7 +28,7 @@ func decodeRows(
 	if invalid := schema.CheckRows(collectionSchema, rows); invalid != nil {
 		return nil, newInvalidError("%v", invalid)
 	}
-	return rows, reservation.reserveExpansion(rowCopyCount * (omittedBytes + countArrayBytes(collectionSchema, rows)))
+	return rows, memory.setSize(rowCopyCount * (omittedBytes + countArrayBytes(collectionSchema, rows)))
 }
 
 // ConvertRows returns Milvus columns in the order of schema.NewBatch, without schema.CheckRows.

@@ -15,6 +15,13 @@ import (
 	"github.com/segue-db/segue/internal/search/filter"
 )
 
+const (
+	// decodedJSONValueBytes is the memory of a value in a JSON template, before and after its conversion.
+	decodedJSONValueBytes = 96
+	// maxJSONValueCount is the highest result of countJSONValues for filter.MaxValues elements, which can be empty lists.
+	maxJSONValueCount = 2*filter.MaxValues + 1
+)
+
 // parseFilter returns nil for a filter that is blank or always true.
 func parseFilter(
 	reservation *Reservation, collection *Collection, text string, templates map[string]*schemapb.TemplateValue,
@@ -38,6 +45,17 @@ func parseFilterForSchema(
 	if text == "" {
 		return nil, nil
 	}
+	jsonValueCount := 0
+	for _, template := range templates {
+		jsonValueCount += countJSONValues(template.GetArrayVal())
+	}
+	if jsonValueCount > maxJSONValueCount {
+		return nil, newInvalidError("the filter templates exceed the limit of %d list elements", filter.MaxValues)
+	}
+	templateMemory := expansion{reservation: reservation}
+	if err := templateMemory.setSize(jsonValueCount * decodedJSONValueBytes); err != nil {
+		return nil, err
+	}
 	values := make(map[string]any, len(templates))
 	for name, template := range templates {
 		value, err := decodeTemplate(template)
@@ -46,13 +64,8 @@ func parseFilterForSchema(
 		}
 		values[name] = value
 	}
-	expression, err := filter.ParseWithReservation(
-		collectionSchema,
-		attributes,
-		text,
-		values,
-		reservation.reserveExpansion,
-	)
+	memory := expansion{reservation: reservation}
+	expression, err := filter.ParseWithReservation(collectionSchema, attributes, text, values, memory.setSize)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
@@ -108,6 +121,26 @@ func convertElements[Element any](elements []Element, convert func(Element) (any
 		}
 	}
 	return values, nil
+}
+
+// countJSONValues returns an upper bound of the number of values that are nested in the JSON texts of array.
+func countJSONValues(array *schemapb.TemplateArrayValue) (count int) {
+	for _, nested := range array.GetArrayData().GetData() {
+		count += countJSONValues(nested)
+	}
+	for _, text := range array.GetJsonData().GetData() {
+		for index, isInString := 0, false; index < len(text); index++ {
+			switch character := text[index]; {
+			case character == '\\':
+				index++
+			case character == '"':
+				isInString = !isInString
+			case !isInString && (character == ',' || character == '[' || character == ':'):
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // decodeJSONTemplate converts JSON text to a template value of package filter. Integers stay exact.

@@ -9,6 +9,15 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// subSearchBytes covers the plans and messages of one search, and partitionFilterBytes each partition in its filter.
+	subSearchBytes, partitionFilterBytes = 2 << 10, 16
+	// Package filter reports the memory of a filter in steps of maxUnreportedFilterBytes. A short one has at most
+	// filterExpansionFactor times the size of its text.
+	maxUnreportedFilterBytes, filterExpansionFactor = 32 << 10, 384
 )
 
 // hybridPlan is a valid hybrid search. Its searchPlan describes the response, and has no vectors.
@@ -62,10 +71,8 @@ func (p *hybridPlan) parseHybridRequest(reservation *Reservation, request *milvu
 	if err := p.setOutput(request.GetOutputFields()); err != nil {
 		return err
 	}
-	for index, search := range request.GetRequests() {
-		if err := p.addSearch(reservation, search, request.GetPartitionNames()); err != nil {
-			return fmt.Errorf("search %d: %w", index, err)
-		}
+	if err := p.addSearches(reservation, request); err != nil {
+		return err
 	}
 	if p.ranker, err = newRanker(settings, request.GetFunctionScore(), p.searches); err != nil {
 		return err
@@ -111,6 +118,43 @@ func (p *hybridPlan) parseRankParameters(pairs []*commonpb.KeyValuePair) (settin
 	}
 	p.search.Offset, p.search.Limit = p.parameters.offset, p.parameters.limit
 	return settings, p.parameters.checkWindow()
+}
+
+// addSearches reserves for the later searches in proportion to the earlier ones. Concurrent calls that each grew by one
+// search at a time would fill the budget with parts, and refuse each other.
+func (p *hybridPlan) addSearches(reservation *Reservation, request *milvuspb.HybridSearchRequest) error {
+	searches, parsedBytes, remainingBytes, fixedBytes := request.GetRequests(), 0, 0, 0
+	inputBytes := make([]int, len(searches))
+	for index, search := range searches {
+		inputBytes[index] = proto.Size(search)
+		remainingBytes += inputBytes[index]
+		fixedBytes += subSearchBytes + len(request.GetPartitionNames())*partitionFilterBytes +
+			min(len(search.GetDsl())*filterExpansionFactor, maxUnreportedFilterBytes)
+	}
+	fixedMemory, forecast := expansion{reservation: reservation}, expansion{reservation: reservation}
+	if err := fixedMemory.setSize(fixedBytes); err != nil {
+		return err
+	}
+	initialDemand := reservation.getDemand()
+	for index, search := range searches {
+		remainingBytes -= inputBytes[index]
+		demandBytes := int(reservation.getDemand()-initialDemand) - forecast.byteCount
+		if err := forecast.setSize(demandBytes * remainingBytes / max(parsedBytes, 1)); err != nil {
+			return err
+		}
+		if err := p.addSearch(reservation, search, request.GetPartitionNames()); err != nil {
+			return fmt.Errorf("search %d: %w", index, err)
+		}
+		parsedBytes += inputBytes[index]
+		demandBytes = int(reservation.getDemand()-initialDemand) - forecast.byteCount
+		if index > 0 && demandBytes > maxHybridExpansionBytes {
+			return newInvalidError("the filters and sparse queries of the first %d searches need %d bytes of memory, "+
+				"and the limit for a hybrid search is %d; send fewer or smaller searches",
+				index+1, demandBytes, maxHybridExpansionBytes)
+		}
+	}
+	reservation.releaseExcess()
+	return nil
 }
 
 // addSearch ignores the collection, the consistency, the output fields and the rounding of request, which the SDKs copy

@@ -20,12 +20,17 @@ const (
 	maxArrayCapacity    = 4096
 	maxAttributeBytes   = 16 << 10
 	maxOutputFieldCount = 1024
+	// maxJSONParameterBytes bounds the JSON text of a parameter, which is decoded without a reservation.
+	maxJSONParameterBytes = 64 << 10
 	// maxWindowRows bounds offset + limit.
 	maxWindowRows = 16384
 	// MaxQueryCount bounds the query vectors of a search.
 	MaxQueryCount = 16384
 	// maxSubSearchCount bounds the searches of a hybrid search.
 	maxSubSearchCount = 1024
+	// maxHybridExpansionBytes bounds the parsed filters and sparse queries of those searches, whose other limits apply
+	// to each.
+	maxHybridExpansionBytes = 256 << 20
 	// maxResultRows bounds the hits of a search, and the rows of a query without a limit.
 	maxResultRows = 1 << 20
 	// MaxWriteRows bounds the rows of an insert or an upsert.

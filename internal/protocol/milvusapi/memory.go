@@ -86,6 +86,8 @@ type Reservation struct {
 	size   int64
 	// expansionBytes is a part of size. responseBytes belongs to MemoryBudget.responses.
 	expansionBytes, responseBytes int64
+	// demandBytes is the sum of the call's expansions.
+	demandBytes int64
 	// releaseResult is set by SetResultRelease.
 	releaseResult func()
 }

@@ -52,9 +52,11 @@ func FormatFormerTarget(target *Collection) string {
 func callWithCurrentName[Request interface{ GetCollectionName() string }, Response any](
 	ctx context.Context, s *Server, call func(context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
+	reservation := findReservation(ctx)
 	for attemptCount := 1; ; attemptCount++ {
-		revision := s.backend.GetRouting().GetDirectoryRevision()
+		revision, demandBytes := s.backend.GetRouting().GetDirectoryRevision(), reservation.getDemand()
 		response, err := call(ctx, request)
+		reservation.restoreDemand(demandBytes)
 		if err == nil || attemptCount == maxNameAttempts || !isNameDependent(err) {
 			return response, err
 		}

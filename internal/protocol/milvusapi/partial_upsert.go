@@ -15,9 +15,10 @@ import (
 
 // patch is the rows of a partial upsert. See journal/log/partial-upsert.md.
 type patch struct {
-	backend     DataBackend
-	collection  *Collection
-	reservation *Reservation
+	backend    DataBackend
+	collection *Collection
+	// mergedMemory covers the last whole rows of the patch, and storedMemory the last result of ReadStoredRows.
+	mergedMemory, storedMemory expansion
 	// rows has the primary key and the fields of the request, in the order of the schema.
 	rows column.Batch
 	// rowsByKey has the ascending indexes of each key in rows.
@@ -58,7 +59,8 @@ func (s *Server) setPatch(ctx context.Context, request *WriteRequest) error {
 	if err := checkNotReleased(request.Collection); err != nil && !s.isLookup() {
 		return err
 	}
-	p := &patch{s.backend, request.Collection, findReservation(ctx), request.Rows, map[string][]int{}}
+	memory := expansion{reservation: findReservation(ctx)}
+	p := &patch{s.backend, request.Collection, memory, memory, request.Rows, map[string][]int{}}
 	for row := range p.rows.Len() {
 		key := string(p.rows.Keys().Bytes(row))
 		p.rowsByKey[key] = append(p.rowsByKey[key], row)
@@ -73,10 +75,11 @@ func (p *patch) mergeRows(ctx context.Context, keys *column.Column) (column.Batc
 	merged := schema.NewBatch(getSchema(p.collection))
 	for rows := range slices.Chunk(listRowIndexes(keys.Len()), maxLookupKeyCount) {
 		page := keys.Select(rows)
-		if err := p.appendMergedRows(ctx, merged, &page); err != nil {
-			return nil, err
-		}
-		if err := p.reserveMergedRows(merged); err != nil {
+		err := runWithResultMemory(
+			ctx,
+			func(ctx context.Context) error { return p.appendMergedRows(ctx, merged, &page) },
+		)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -84,16 +87,18 @@ func (p *patch) mergeRows(ctx context.Context, keys *column.Column) (column.Batc
 }
 
 // ReadStoredRows implements Patch.
-func (p *patch) ReadStoredRows(ctx context.Context, keys *column.Column) (column.Batch, error) {
+func (p *patch) ReadStoredRows(ctx context.Context, keys *column.Column) (stored column.Batch, err error) {
 	options := makeKeyLookup(p.collection, keys)
 	for _, values := range schema.NewBatch(getSchema(p.collection))[1:] {
 		options.OutputFieldIDs = append(options.OutputFieldIDs, values.FieldID)
 	}
-	stored, err := p.backend.Query(ctx, p.collection, options)
-	if err != nil {
-		return nil, err
-	}
-	return stored, p.reserveMergedRows(stored)
+	err = runWithResultMemory(ctx, func(ctx context.Context) error {
+		if stored, err = p.backend.Query(ctx, p.collection, options); err != nil {
+			return err
+		}
+		return p.storedMemory.setSize(rowCopyCount * countDataBytes(stored))
+	})
+	return stored, err
 }
 
 // PatchRows implements Patch.
@@ -102,18 +107,7 @@ func (p *patch) PatchRows(keys *column.Column, stored column.Batch) (column.Batc
 	if err := p.appendPatchedRows(merged, keys, stored); err != nil {
 		return nil, err
 	}
-	return merged, p.reserveMergedRows(merged)
-}
-
-func (p *patch) reserveMergedRows(merged column.Batch) error {
-	byteCount := 0
-	for index := range merged {
-		byteCount += len(merged[index].Data)
-	}
-	if err := checkMergedBytes(byteCount); err != nil {
-		return err
-	}
-	return p.reservation.reserveExpansion(rowCopyCount * byteCount)
+	return merged, nil
 }
 
 // appendMergedRows reads keys, and appends a whole row for each to merged.
@@ -134,21 +128,18 @@ func (p *patch) appendMergedRows(ctx context.Context, merged column.Batch, keys 
 // appendPatchedRows appends a whole row for each of keys to merged. stored has the values that the patch omits.
 func (p *patch) appendPatchedRows(merged column.Batch, keys *column.Column, stored column.Batch) error {
 	collectionSchema, storedRowsByKey := getSchema(p.collection), indexLastRows(stored.Keys())
-	type rowSources struct {
-		patchRows []int
-		storedRow int
-		isStored  bool
-	}
 	sources := make([]rowSources, keys.Len())
 	for row := range sources {
 		source, key := &sources[row], keys.Bytes(row)
 		source.patchRows = p.rowsByKey[string(key)]
 		source.storedRow, source.isStored = storedRowsByKey[string(key)]
 	}
+	if err := p.growMergedRows(merged, sources, stored); err != nil {
+		return err
+	}
 	for index := range merged {
 		field := schema.FindField(collectionSchema, merged[index].FieldID)
 		target, changed, unchanged := &merged[index], p.rows.Find(field.GetId()), stored.Find(field.GetId())
-		target.Data = slices.Grow(target.Data, len(sources)*target.Width)
 		for _, source := range sources {
 			switch patchRows, storedRow, isStored := source.patchRows, source.storedRow, source.isStored; {
 			case changed != nil && field.GetDynamic():
@@ -174,7 +165,65 @@ func (p *patch) appendPatchedRows(merged column.Batch, keys *column.Column, stor
 			}
 		}
 	}
+	return checkMergedBytes(countDataBytes(merged))
+}
+
+// rowSources names the rows from which appendPatchedRows builds one.
+type rowSources struct {
+	patchRows []int
+	storedRow int
+	isStored  bool
+}
+
+// growMergedRows reserves the memory for the rows of sources, and then allocates it in each column of merged.
+func (p *patch) growMergedRows(merged column.Batch, sources []rowSources, stored column.Batch) error {
+	addedBytes, totalBytes, dynamicBytes := make([]int, len(merged)), countDataBytes(merged), 0
+	for index := range merged {
+		field := schema.FindField(getSchema(p.collection), merged[index].FieldID)
+		changed := p.rows.Find(field.GetId())
+		addedBytes[index] = len(sources) * merged[index].Width
+		if merged[index].Width == 0 {
+			addedBytes[index] = countPatchedBytes(field, sources, changed, stored.Find(field.GetId()))
+		}
+		if totalBytes += addedBytes[index]; field.GetDynamic() && changed != nil {
+			dynamicBytes = addedBytes[index]
+		}
+	}
+	// The size of merged objects is only an upper bound.
+	if err := checkMergedBytes(totalBytes - dynamicBytes); err != nil {
+		return err
+	}
+	if err := p.mergedMemory.setSize(rowCopyCount * totalBytes); err != nil {
+		return err
+	}
+	for index := range merged {
+		merged[index].Data = slices.Grow(merged[index].Data, addedBytes[index])
+	}
 	return nil
+}
+
+// countPatchedBytes bounds the size of the values that appendPatchedRows appends for a field of variable width.
+func countPatchedBytes(field *seguepb.Field, sources []rowSources, changed, unchanged *column.Column) (byteCount int) {
+	for _, source := range sources {
+		switch {
+		case changed != nil && field.GetDynamic():
+			if source.isStored {
+				byteCount += len(unchanged.Bytes(source.storedRow))
+			}
+			for _, patchRow := range source.patchRows {
+				byteCount += len(changed.Bytes(patchRow))
+			}
+		case changed != nil:
+			byteCount += len(changed.Bytes(source.patchRows[len(source.patchRows)-1]))
+		case source.isStored:
+			byteCount += len(unchanged.Bytes(source.storedRow))
+		case field.GetDynamic():
+			byteCount += len("{}")
+		default:
+			byteCount += len(field.GetDefaultValue())
+		}
+	}
+	return byteCount
 }
 
 // mergeObjects returns a JSON object with the last value of each member of objects, in the order of first occurrence.

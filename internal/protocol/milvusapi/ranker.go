@@ -57,7 +57,7 @@ func newRanker(settings rankSettings, functions *schemapb.FunctionScore, searche
 
 func (r *ranker) parseParameters(text string) error {
 	var values map[string]json.RawMessage
-	if err := json.Unmarshal([]byte(text), &values); err != nil {
+	if err := decodeJSONParameter(text, &values); err != nil {
 		return newInvalidError("params of the ranker is not a JSON object: %v", err)
 	}
 	for key, value := range values {
@@ -103,7 +103,7 @@ func (r *ranker) setValue(key, value string) (err error) {
 			return newInvalidError("k is %.64q, expected a number in (0, %d)", value, maxRankOffset)
 		}
 	case key == "weights":
-		if json.Unmarshal([]byte(value), &r.weights) != nil ||
+		if decodeJSONParameter(value, &r.weights) != nil ||
 			slices.ContainsFunc(r.weights, func(weight float64) bool { return weight < 0 || weight > 1 }) {
 			return newInvalidError("weights is %.255q, expected a list of numbers in [0, 1]", value)
 		}

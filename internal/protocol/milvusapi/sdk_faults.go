@@ -53,6 +53,8 @@ func checkNodeTemplates(
 	if !isNodeSDK(getHeader(ctx, userAgentHeader)) {
 		return nil
 	}
+	reservation := findReservation(ctx)
+	defer reservation.restoreDemand(reservation.getDemand())
 	if err := checkClampedTemplates(ctx, collection, request, expression); err != nil {
 		return err
 	}
@@ -61,7 +63,7 @@ func checkNodeTemplates(
 	for _, template := range extended {
 		extendIntegerLists(template.GetArrayVal())
 	}
-	extendedExpression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), extended)
+	extendedExpression, err := parseFilter(reservation, collection, request.GetExpr(), extended)
 	if err != nil ||
 		countFractionalBytes(collection, extendedExpression) == countFractionalBytes(collection, expression) {
 		return err

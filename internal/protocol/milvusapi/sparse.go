@@ -20,6 +20,9 @@ const (
 	// maxSparseTermCount bounds the terms of all queries of one search.
 	maxSparseTermCount = 1 << 18
 	maxBM25K1          = 3
+	// sparseQueryBytes and sparseTermBytes cover a query and a term until the search ends: the decoded ones, their copies
+	// with BM25 weights, and the term's entry in the read of the statistics.
+	sparseQueryBytes, sparseTermBytes = 256, 160
 )
 
 // sparseIndexTypes all select Segue's one inverted index.
@@ -131,7 +134,7 @@ func encodeSparseVectors(values *column.Column) *schemapb.VectorField {
 
 // decodeSparseQueries returns SearchRequest.SparseQueries.
 func decodeSparseQueries(
-	collection *Collection, field *seguepb.Field, encodedGroup []byte,
+	reservation *Reservation, collection *Collection, field *seguepb.Field, encodedGroup []byte,
 ) ([]*seguepb.SparseQuery, error) {
 	input := schema.FindField(getSchema(collection), field.GetBm25Function().GetInputFieldId())
 	analyzer := text.NewAnalyzer(text.GetAnalyzer(input, collection.GetCollection().GetAttributes()))
@@ -143,6 +146,17 @@ func decodeSparseQueries(
 	if err != nil {
 		return nil, err
 	}
+	// The estimate is reserved in one step, so that concurrent batches do not refuse each other midway. A term of a text
+	// and its delimiter have at least two bytes, unless it is a fragment of another.
+	memory, queryBytes := expansion{reservation: reservation}, len(placeholder.GetValues())*sparseQueryBytes
+	estimatedTermCount := len(encodedGroup) / schema.SparseElementBytes
+	if input != nil {
+		estimatedTermCount = len(encodedGroup) / 2
+	}
+	if err := memory.setSize(queryBytes + min(estimatedTermCount, maxSparseTermCount)*sparseTermBytes); err != nil {
+		return nil, err
+	}
+	defer reservation.releaseExcess()
 	queries, termCount := make([]*seguepb.SparseQuery, len(placeholder.GetValues())), 0
 	for index, value := range placeholder.GetValues() {
 		if input != nil {
@@ -165,5 +179,5 @@ func decodeSparseQueries(
 			return nil, newInvalidError("the queries exceed the limit of %d terms or elements", maxSparseTermCount)
 		}
 	}
-	return queries, nil
+	return queries, memory.setSize(queryBytes + termCount*sparseTermBytes)
 }

@@ -35,6 +35,8 @@ func (s *Server) makePutReloader(collection *Collection, request putRequest, ori
 		currentID, _ := findPartitionID(current, request.GetPartitionName())
 		// A dynamic key that cannot be moved to its field makes the rows invalid.
 		adapted, _ := moveMaskedValues(getSchema(current), request)
+		reservation := findReservation(ctx)
+		defer reservation.restoreDemand(reservation.getDemand())
 		rows, err := decodePut(ctx, current, adapted)
 		if err != nil || currentID != originalID {
 			return nil, nil
@@ -53,12 +55,9 @@ func (s *Server) makeDeleteReloader(
 		if current == nil {
 			return nil, nil
 		}
-		expression, err := parseFilter(
-			findReservation(ctx),
-			current,
-			request.GetExpr(),
-			request.GetExprTemplateValues(),
-		)
+		reservation := findReservation(ctx)
+		defer reservation.restoreDemand(reservation.getDemand())
+		expression, err := parseFilter(reservation, current, request.GetExpr(), request.GetExprTemplateValues())
 		if err != nil {
 			return nil, nil
 		}

@@ -1,0 +1,13 @@
+# BUG-2318: a hybrid search reserved memory for only one of its filters
+
+**Finder.** An independent tester (a model) of 0.6.0, at its limits.
+
+**Symptom.** 200 hybrid searches of 32 searches each, whose filters had 2,000 comparisons, ended a proxy with 3 GiB.
+
+**Cause.** A reservation kept the maximum of its callers' totals. Filters below 32 KiB were not counted at all.
+
+**Fix.** It [covers their sum](../protocol/request-memory.md). The peak was 455 MiB.
+
+**Tests.** `TestHybridSearchReservesTheSumOfItsFilters`, `TestHybridSearchThatDoesNotFitIsRefusedAfterItsFirstFilter`, `TestFiltersOfHybridSearchHaveACommonLimit`.
+
+**Cost.** A hybrid search whose filters and sparse queries need over 256 MiB, such as 140,000 comparisons, is refused as invalid.
