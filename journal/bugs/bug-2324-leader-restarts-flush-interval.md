@@ -9,7 +9,7 @@
 **Fix.** A flush or an advance stores its start time in the manifest. A leader that finds records in a shard that it has not yet seen without any measures their age from that time, or from the collection's creation.
 Treating every such shard as due would need no field, but would flush all shards at each change of the leader.
 
-A new log owner still counts only the last chunks of earlier owners towards `--flush-bytes`. The interval bounds that delay.
+A new log owner also counted only the last chunks of earlier owners towards `--flush-bytes`: [BUG-3421](bug-3421-new-owner-undercounts-unflushed-bytes.md).
 
 **Test.** `TestFlushIntervalContinuesAcrossTerms`.
 

@@ -4,6 +4,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"fmt"
 )
 
 var (
@@ -13,6 +14,8 @@ var (
 	ErrPreconditionFailed = errors.New("precondition failed")
 	// ErrRejected reports an error that a retry cannot fix, such as wrong credentials or a missing bucket.
 	ErrRejected = errors.New("request rejected")
+	// ErrTooLarge is an ErrRejected: the store or its gateway limits the size of a PUT.
+	ErrTooLarge = fmt.Errorf("%w for its size", ErrRejected)
 )
 
 // Pacer blocks until byteCount more bytes may be transferred.

@@ -36,7 +36,7 @@ const (
 // wrong region. Other codes with status 400, such as RequestTimeout and ExpiredToken, are transient.
 var rejectionCodes = []string{
 	"AuthorizationHeaderMalformed", "IllegalLocationConstraintException", "InvalidBucketName", "NoSuchBucket",
-	"EntityTooLarge", "InvalidToken",
+	"InvalidToken",
 }
 
 var rejectionStatuses = []int{
@@ -163,6 +163,9 @@ func (s *S3) finishRequest(method, key string, err error) error {
 	switch {
 	case code == "RequestTimeTooSkewed":
 		// This host's clock has jumped. The SDK signs the next request with the time of the response.
+	case code == "EntityTooLarge" || status == http.StatusRequestEntityTooLarge:
+		s.rejectionCount.Add(1)
+		err = fmt.Errorf("%w: %w", ErrTooLarge, err)
 	case slices.Contains(rejectionCodes, code) || slices.Contains(rejectionStatuses, status):
 		s.rejectionCount.Add(1)
 		err = fmt.Errorf("%w: %w", ErrRejected, err)

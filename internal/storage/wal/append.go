@@ -161,7 +161,10 @@ func (l *logClient) sendAttempts(
 		request.prepareAttempt(message, status)
 		route := l.route.Load()
 		var receiver peer.Peer
-		callContext := request.getAttemptOptions().addHeaders(ctx)
+		callContext := announceRecords(
+			request.getAttemptOptions().addHeaders(ctx),
+			getRecordsSize(message.Append.Records),
+		)
 		response, err := callOwner(
 			callContext, l, route, timeout, seguepb.LogClient.AppendIf, message, grpc.Peer(&receiver))
 		l.storeStatus(route, response.GetStatus())

@@ -41,13 +41,13 @@ func (c *Client) AppendChain(ctx context.Context, head *Request, successors []*R
 		byteCount += getRecordsSize(message.Append.Records)
 	}
 	route, timeout := state.route.Load(), appendAttemptTimeout+getTransferDuration(byteCount, minBytesPerSecond)
-	ctx = options.addHeaders(ctx)
+	ctx = announceRecords(options.addHeaders(ctx), byteCount)
 	var receiver peer.Peer
 	response, err := callOwner(ctx, state, route, timeout, seguepb.LogClient.AppendChain, chain, grpc.Peer(&receiver))
 	c.storeStatus(route, response.GetStatus())
 	// An owner of d58eb88 or cb30d00 lacks the method, and one of 5ea03d12 refuses a chain of several keys.
-	isSent := err == nil ||
-		receiver.Addr != nil && status.Code(err) != codes.Unimplemented && status.Code(err) != codes.InvalidArgument
+	isSent := err == nil || receiver.Addr != nil && !errors.Is(err, errReceiveMemory) &&
+		status.Code(err) != codes.Unimplemented && status.Code(err) != codes.InvalidArgument
 	for index, request := range requests {
 		result := attemptResult{isSent: isSent}
 		if results := response.GetResults(); index < len(results) && results[index].GetResponse() != nil {
@@ -95,7 +95,8 @@ func (s *Server) AppendChain(
 		admitted = append(admitted, pending)
 		// Another attempt of the same request has other rows than those from which the successors are computed.
 		if pending.attempt == head {
-			admitted = append(admitted, term.admitSuccessors(ctx, requests[1:], pending.Number)...)
+			admitted = append(admitted, term.admitSuccessors(ctx, requests[1:], pending)...)
+			releaseReceiveMemory(ctx)
 		}
 	}
 	for index, pending := range admitted {
@@ -140,10 +141,10 @@ func listChainKeys(requests []*seguepb.AppendIfRequest) (keyHashes []byte) {
 	return keyHashes
 }
 
-// admitSuccessors admits a prefix of requests, up to one that is refused or whose key has been written since admission
-// headNumber. It passes the keys' reservations, because the chain's head has waited for them.
+// admitSuccessors admits a prefix of requests, up to one that is refused or whose key has been written since the
+// admission of head. It passes the keys' reservations, because the chain's head has waited for them.
 func (t *term) admitSuccessors(
-	ctx context.Context, requests []*seguepb.AppendIfRequest, headNumber uint64,
+	ctx context.Context, requests []*seguepb.AppendIfRequest, head *pendingAppend,
 ) (admitted []*pendingAppend) {
 	isRefused := func(request *seguepb.AppendIfRequest) bool { return !t.canAdmitAtOnce(request) }
 	if index := slices.IndexFunc(requests, isRefused); index >= 0 {
@@ -158,20 +159,22 @@ func (t *term) admitSuccessors(
 	for index, request := range requests {
 		// A revocation since the chain's token can have waited for the head's reservation, but waits for no successor.
 		isRevoked := table.reservations.lastRevocation > request.Token.AdmittedCount
-		request.Token = &seguepb.AppendToken{Term: t.nonce, AdmittedCount: headNumber}
+		request.Token = &seguepb.AppendToken{Term: t.nonce, AdmittedCount: head.Number}
 		if isRevoked || table.hasConflict(request, false) {
 			requests = requests[:index]
 			break
 		}
 	}
 	// The mutex keeps other writes from coming between the successors.
+	predecessor := head
 	for _, request := range requests {
 		candidate := newPendingAppend(request, getRecordsSize(request.Append.Records))
+		candidate.chainPredecessor, predecessor = predecessor, candidate
 		table.fillOrder(&candidate.AppendOrder, request, t.getFirstQueuedNumber())
 		if enqueued, _ := t.enqueueRequest(request, candidate, nil); enqueued != candidate {
 			break
 		}
-		table.addKeys(request, candidate.Number, t.config.Clock())
+		t.addKeysLocked(table, request, candidate.Number)
 		admitted = append(admitted, candidate)
 	}
 	return admitted

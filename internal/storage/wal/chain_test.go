@@ -88,7 +88,7 @@ func TestSuccessorIsRefusedAfterAnotherWriteOfItsKeyOrARevocation(t *testing.T) 
 			admitted := term.admitSuccessors(
 				c.ctx,
 				[]*seguepb.AppendIfRequest{message},
-				ownerStatus.Token.AdmittedCount,
+				&pendingAppend{AppendOrder: AppendOrder{Number: ownerStatus.Token.AdmittedCount}},
 			)
 			assert.Equal(c, name == "nothing", admitted != nil, name)
 		})

@@ -25,7 +25,9 @@ const (
 // chunkCopy is the PUT of a copy. The term's mutex guards isPending and isStored.
 type chunkCopy struct {
 	isPending, isStored bool
-	cancel              context.CancelFunc
+	// isAbsent is set if no PUT was sent, or the bucket has rejected it for its size. It is valid after finished.
+	isAbsent bool
+	cancel   context.CancelFunc
 	// finished is closed when isPending has become false.
 	finished chan struct{}
 }
@@ -35,6 +37,7 @@ func (t *term) startCopy(sequence uint64, object []byte) *chunkCopy {
 	ctx, cancel := context.WithTimeout(t.ctx, putAttemptTimeout)
 	started := &chunkCopy{isPending: len(object) <= maxCopiedChunkBytes, cancel: cancel, finished: make(chan struct{})}
 	if !started.isPending {
+		started.isAbsent = true
 		close(started.finished)
 		return started
 	}
@@ -46,6 +49,7 @@ func (t *term) startCopy(sequence uint64, object []byte) *chunkCopy {
 			object,
 			objstore.PutOptions{},
 		)
+		started.isAbsent = errors.Is(err, objstore.ErrTooLarge)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		started.isPending, started.isStored = false, err == nil

@@ -237,7 +237,7 @@ func (c *testCluster) addOwner(name string, limits Limits) *testOwner {
 			},
 		),
 	)
-	seguepb.RegisterLogServer(o.grpcServer, o.Server)
+	o.RegisterService(o.grpcServer)
 	go func() { _ = o.grpcServer.Serve(o.listener) }()
 	c.Cleanup(o.kill)
 	c.mutex.Lock()

@@ -71,8 +71,9 @@ func (t *term) closeAdmission() {
 }
 
 func (t *term) refuseQueuedLocked() {
-	t.finishAppendsLocked(t.queue, seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER, 0, nil)
-	t.queue = nil
+	queued := slices.Concat(t.rejection.appends, t.queue)
+	t.finishAppendsLocked(queued, seguepb.AppendOutcome_APPEND_OUTCOME_NOT_OWNER, 0, nil)
+	t.rejection.appends, t.queue = nil, nil
 }
 
 func (t *term) finishAppendsLocked(
@@ -84,7 +85,8 @@ func (t *term) finishAppendsLocked(
 	for _, finished := range appends {
 		finished.outcome, finished.sequence, finished.err = outcome, sequence, err
 		finished.records = nil
-		t.hasFailedAppend = t.hasFailedAppend || outcome != seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED
+		t.hasFailedAppend = t.hasFailedAppend ||
+			outcome != seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED && !finished.isRefused()
 		delete(t.pending, finished.lookupID)
 		if prefix := requestIDPrefix(finished.id[:]); t.pendingByPrefix[prefix] == finished {
 			delete(t.pendingByPrefix, prefix)
@@ -136,10 +138,13 @@ func (t *term) getCommitDelay(previousStart time.Time) time.Duration {
 func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, startedAt time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if appends, t.queue = SplitPriorityChunk(&t.priority, t.queue); len(appends) == 0 {
-		appends = t.takeOldestAppendsLocked()
+	if len(t.rejection.appends) > 0 {
+		appends, t.rejection.appends = splitOldestAppends(t.rejection.appends, t.getMaxChunkBytesLocked())
+	} else if appends, t.queue = SplitPriorityChunk(&t.priority, t.queue); len(appends) == 0 {
+		appends, t.queue = splitOldestAppends(t.queue, t.getMaxChunkBytesLocked())
 	}
-	if len(t.queue) > 0 {
+	appends = t.refuseOrphansLocked(appends)
+	if len(t.queue)+len(t.rejection.appends) > 0 {
 		syncutil.Notify(t.queued)
 	}
 	t.writing, t.writingSince, t.writingBytes = len(appends) > 0, t.config.Clock(), 0
@@ -149,20 +154,20 @@ func (t *term) takeAppends() (appends []*pendingAppend, sequence uint64, started
 	return appends, t.tail.getEnd(), t.writingSince
 }
 
-func (t *term) takeOldestAppendsLocked() []*pendingAppend {
+// splitOldestAppends returns the prefix of queue that fits in a chunk, and overwrites queue with the rest.
+func splitOldestAppends(queue []*pendingAppend, maxChunkBytes int) (appends, rest []*pendingAppend) {
 	count, byteCount, rowCount := 0, 0, 0
-	for ; count < min(len(t.queue), maxChunkRequestCount); count++ {
-		byteCount += t.queue[count].ByteCount
-		for _, record := range t.queue[count].records {
+	for ; count < min(len(queue), maxChunkRequestCount); count++ {
+		byteCount += queue[count].ByteCount
+		for _, record := range queue[count].records {
 			rowCount += int(record.RowCount)
 		}
-		if count > 0 && (byteCount > t.config.Limits.ChunkBytes || rowCount > schema.MaxChunkRows) {
+		if count > 0 && (byteCount > maxChunkBytes || rowCount > schema.MaxChunkRows) {
 			break
 		}
 	}
-	appends := slices.Clone(t.queue[:count])
-	t.queue = slices.Delete(t.queue, 0, count)
-	return appends
+	appends = slices.Clone(queue[:count])
+	return appends, slices.Delete(queue, 0, count)
 }
 
 // commitChunk writes appends as one chunk. Only then does it publish them, and queue their acknowledgement.
@@ -177,8 +182,8 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	for _, record := range records {
 		t.maxRecordVersion = max(t.maxRecordVersion, record.GetVersion())
 	}
-	requestIDs = append(requestIDs, t.takeNotices()...)
-	object, index := chunk.EncodeData(t.makeIdentity(sequence), requestIDs, records)
+	notices := t.takeNotices()
+	object, index := chunk.EncodeData(t.makeIdentity(sequence), append(requestIDs, notices...), records)
 	slices.SortFunc(
 		records,
 		func(left, right *seguepb.LogRecord) int { return cmp.Compare(left.Position, right.Position) },
@@ -186,6 +191,13 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	copied := t.startCopy(sequence, object)
 	err := t.bucket.createChunk(t.ctx, sequence, object)
 	duration := t.config.Clock() - startedAt
+	// A padding chunk has no bytes of requests, and cannot be made smaller.
+	if byteCount > 0 && canReplaceChunk(err, copied) {
+		t.restoreNotices(notices)
+		if err = t.replaceChunk(appends, sequence, byteCount, len(object)); err == nil {
+			return nil
+		}
+	}
 	if errors.Is(err, objstore.ErrRejected) {
 		t.discardCopy(sequence, copied)
 	}

@@ -212,9 +212,21 @@ func (t *term) enqueueNoticePadding() {
 	defer t.mutex.Unlock()
 	// Only a record of this term shows which format version the gate admits.
 	if len(t.queue) == 0 && len(t.unloggedNotices) > 0 && t.maxRecordVersion != 0 {
-		padding := makePaddingRecords(t.server.limitVersion(t.maxRecordVersion))
-		t.queue = []*pendingAppend{{id: NewRequestID(), records: padding, done: make(chan struct{})}}
+		t.queue = []*pendingAppend{t.newPadding()}
 	}
+}
+
+// newPadding returns a request that no client waits for, and whose record no reader selects.
+func (t *term) newPadding() *pendingAppend {
+	padding := makePaddingRecords(t.server.limitVersion(t.maxRecordVersion))
+	return &pendingAppend{id: NewRequestID(), records: padding, done: make(chan struct{})}
+}
+
+// restoreNotices reverses takeNotices.
+func (t *term) restoreNotices(notices []chunk.RequestID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unloggedNotices = append(notices, t.unloggedNotices...)
 }
 
 // commitLastNotices logs the notices that no chunk has followed, once the term admits nothing more.

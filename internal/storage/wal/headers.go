@@ -38,6 +38,8 @@ const (
 	reservationTimeoutHeader numericHeader = "segue-reservation-timeout"
 	blindHeader              flagHeader    = "segue-blind"
 	startTimeHeader          numericHeader = "segue-start-time"
+	// recordBytesHeader has the size of large records. It is a header, because the owner needs it before the request.
+	recordBytesHeader numericHeader = "segue-record-bytes"
 )
 
 // The values of pendingResponseHeader.

@@ -4,11 +4,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
 )
 
 // The unflushed records of all logs of an owner may take 1/unflushedMemoryDivisor of its heap's limit, and its tails
-// as much. The node that owns a log also flushes it, with about five copies of the records.
+// and its key tables as much each. The node that owns a log also flushes it, with about five copies of the records.
 const unflushedMemoryDivisor = 12
 
 func readOwnerLimitBytes() int64 {
@@ -51,4 +52,40 @@ func (t *term) exceedsMemoryLocked(percent int) bool {
 		totalBytes += owned.unflushedBytes.Load()
 	}
 	return totalBytes*100/int64(percent) >= t.server.memoryLimitBytes.Load()
+}
+
+// addKeysLocked records the keys of an admitted request. The caller holds t.keys.mutex.
+func (t *term) addKeysLocked(table *keyTable, request *seguepb.AppendIfRequest, number uint64) {
+	keyCount := table.countKeys()
+	table.addKeys(request, number, t.config.Clock())
+	t.keys.keyCount += table.countKeys() - keyCount
+	t.limitKeysLocked()
+}
+
+// limitKeysLocked evicts keys if the owner's key tables exceed its limit, and those of the log its share. The caller
+// holds t.keys.mutex.
+func (t *term) limitKeysLocked() {
+	defer func() { t.owned.keyCount.Store(int64(t.keys.keyCount)) }()
+	maxKeyCount := t.server.getMemoryShareBytes() / keyEntryBytes
+	if int64(t.keys.keyCount) <= maxKeyCount {
+		return
+	}
+	freeKeyCount := t.server.memoryLimitBytes.Load() / keyEntryBytes
+	for _, owned := range *t.server.currentOwnerships.Load() {
+		if owned != t.owned {
+			freeKeyCount -= owned.keyCount.Load()
+		}
+	}
+	if maxKeyCount = max(maxKeyCount, freeKeyCount); int64(t.keys.keyCount) > maxKeyCount {
+		// The margin spreads the cost of sorting the tables over many admissions.
+		t.keys.evictKeysLocked(int(maxKeyCount-maxKeyCount/8), t.config.Clock())
+	}
+}
+
+// evictOldKeys also returns the share of other logs that have become busy.
+func (t *term) evictOldKeys() {
+	t.keys.mutex.Lock()
+	defer t.keys.mutex.Unlock()
+	t.keys.evictOldKeysLocked(t.config.Clock())
+	t.limitKeysLocked()
 }

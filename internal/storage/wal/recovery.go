@@ -60,7 +60,9 @@ func (t *term) recoverEarlierTerms(previous predecessor, transferred <-chan *req
 		close(t.resendWindowComplete)
 		t.markResendWindowLoaded("predecessor", startTime)
 	}
-	t.retryRecoveryStep(func() error { return t.recoverRecentChunks(false) })
+	if t.retryRecoveryStep(func() error { return t.recoverRecentChunks(false) }) {
+		t.retryRecoveryStep(t.estimateInheritedUsage)
+	}
 }
 
 func (t *term) markResendWindowLoaded(source string, startTime time.Time) {
@@ -99,6 +101,9 @@ func (t *term) recoverRequestIDs(startTime time.Time) {
 		loader.beginRefusal()
 	}
 	t.markResendWindowLoaded("bucket", startTime)
+	var estimate sync.WaitGroup
+	defer estimate.Wait()
+	estimate.Go(func() { t.retryRecoveryStep(t.estimateInheritedUsage) })
 	loader.waitForLostRequestIDs()
 }
 
