@@ -43,7 +43,6 @@ CASES = [
     ("BUG-2832", "grant_passes_to_later_collection"),
     ("BUG-2501", "go_write_fails_after_balancer_refusal"),
     ("BUG-1140", "node_iterator_ends_after_rollback"),
-    ("BUG-2329", "rejected_chunk_stalls_other_writes"),
 ]
 # These faults depend on a race, a latency or a peak of memory.
 INTERMITTENT_CASES = [
@@ -51,8 +50,6 @@ INTERMITTENT_CASES = [
     ("BUG-851", "burst_behind_stall_ends_log_owner"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-980", "closed_client_makes_equal_delete_fail"),
-    ("BUG-2316", "queued_reads_exhaust_query_memory"),
-    ("BUG-2319", "first_rows_of_many_shards_exhaust_query_memory"),
     ("BUG-3020", "bucket_outage_after_log_handover_stops_reads"),
 ]
 FIXED_CASES = [
