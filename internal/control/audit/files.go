@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -106,8 +107,16 @@ func (a *Auditor) removeSegment(
 		if slices.ContainsFunc(contents.GetSegments(), hasDamage) {
 			return catalog.ListSegmentFiles(lost), nil
 		}
-		replayed, err := a.replayRows(ctx, records, shardID, contents, lost)
-		if err != nil && strings.Contains(err.Error(), format.ErrCorrupt.Error()) {
+		var replayed *seguepb.ShardContents
+		// A worker reads its inputs once, and its error has no response to compare.
+		err := catalog.ConfirmCorruption(func() (_ []byte, err error) {
+			replayed, err = a.replayRows(ctx, records, shardID, contents, lost)
+			if err != nil && strings.Contains(err.Error(), format.ErrCorrupt.Error()) {
+				err = fmt.Errorf("%w: %w", format.ErrCorrupt, err)
+			}
+			return nil, err
+		})
+		if errors.Is(err, format.ErrCorrupt) {
 			// No repetition would succeed, and the collection is unreadable until the segment is gone.
 			a.cluster.Logger.Warn("removing a segment without a replay", "segment", segmentID, "error", err)
 			return catalog.ListSegmentFiles(lost), nil

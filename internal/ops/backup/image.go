@@ -81,10 +81,10 @@ func (s *snapshotSet) captureImage(ctx context.Context) (*descriptor, error) {
 // copyRecords omits a corrupt record that the nodes replace without a loss.
 func (s *snapshotSet) copyRecords(ctx context.Context, image *descriptor) error {
 	for key, kind := range copiedRecordKinds {
-		data, _, err := objstore.Read(ctx, s.bucket, key)
-		if err == nil {
-			_, err = catalog.DecodeRecord(kind, data)
-		}
+		data, _, err := catalog.ReadAndDecode(ctx, s.bucket, key, func(data []byte) error {
+			_, err := catalog.DecodeRecord(kind, data)
+			return err
+		})
 		switch {
 		case err == nil:
 			image.Records[key] = data

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -28,6 +29,21 @@ func (s *damagingStore) Get(ctx context.Context, key string) ([]byte, string, er
 		}
 	}
 	return data, etag, err
+}
+
+func (s *damagingStore) GetRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	data, _, err := s.Get(ctx, key)
+	return copy(buffer, data[min(offset, int64(len(data))):]), err
+}
+
+func TestDamagedResponseIsNotTakenForACorruptFile(t *testing.T) {
+	store, data := &damagingStore{Store: objstore.NewMemory(), key: "file"}, []byte("contents")
+	require.NoError(t, objstore.Create(t.Context(), store, store.key, data, nil))
+	file := &seguepb.FileReference{Key: store.key, SizeBytes: uint64(len(data)), Checksum: format.Checksum(data)}
+	store.damageCount.Store(1)
+	require.NoError(t, VerifyFile(t.Context(), store, file))
+	file.Checksum++
+	require.ErrorIs(t, VerifyFile(t.Context(), store, file), format.ErrCorrupt)
 }
 
 func TestDamagedResponsesAreNotTakenForAnEmptyRecord(t *testing.T) {

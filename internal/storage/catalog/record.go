@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
-
-const maxCorruptReadCount = 4
 
 var (
 	// ErrUnchanged, returned by a mutation function, ends an update successfully without a write.
@@ -103,26 +100,17 @@ func (l location) locateShadow() location {
 }
 
 // load reads a record. With objstore.ErrNotFound and format.ErrCorrupt it returns an empty record, which a
-// swap can replace. A response can be damaged in transit, so only two equal ones show that the object is corrupt.
+// swap can replace.
 func (c *Catalog) load(ctx context.Context, at location) (storedRecord, error) {
-	var previous []byte
-	for readCount := 1; ; readCount++ {
-		data, etag, err := objstore.Read(ctx, c.store, at.key)
-		var record Record
-		if err == nil {
-			record, err = DecodeRecord(at.kind, data)
-		}
-		switch {
-		case err == nil:
-			return storedRecord{record, etag}, nil
-		case !errors.Is(err, format.ErrCorrupt) || readCount > 1 && bytes.Equal(data, previous):
-			return storedRecord{newRecord(at.kind), etag}, fmt.Errorf("%s: %w", at.key, err)
-		case readCount == maxCorruptReadCount:
-			return storedRecord{record: newRecord(at.kind)},
-				fmt.Errorf("%s: %d reads have returned different invalid bytes", at.key, readCount)
-		}
-		previous = data
+	var record Record
+	_, etag, err := ReadAndDecode(ctx, c.store, at.key, func(data []byte) (err error) {
+		record, err = DecodeRecord(at.kind, data)
+		return err
+	})
+	if err != nil {
+		return storedRecord{newRecord(at.kind), etag}, fmt.Errorf("%s: %w", at.key, err)
 	}
+	return storedRecord{record, etag}, nil
 }
 
 // loadOrEmpty is load for a record that its first update creates.

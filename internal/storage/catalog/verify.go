@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
@@ -13,6 +14,14 @@ const VerifyBufferBytes = 8 << 20
 
 // VerifyFile compares a file with the size and the checksum of its reference, in bounded memory.
 func VerifyFile(ctx context.Context, store objstore.Store, file *seguepb.FileReference) error {
+	return ConfirmCorruption(func() ([]byte, error) {
+		// The message has the checksum of the response.
+		err := compareFile(ctx, store, file)
+		return fmt.Append(nil, err), err
+	})
+}
+
+func compareFile(ctx context.Context, store objstore.Store, file *seguepb.FileReference) error {
 	kind := format.Kind(file.GetKind())
 	// The extra byte detects an object that is longer than its reference.
 	buffer := make([]byte, min(file.GetSizeBytes(), VerifyBufferBytes)+1)

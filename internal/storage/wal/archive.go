@@ -191,12 +191,12 @@ func (b bucketLog) readEitherArchive(
 	return nil, isCorrupt, nil
 }
 
-func (b bucketLog) readArchive(ctx context.Context, key string) (*chunk.RequestArchive, error) {
-	object, _, err := objstore.Read(ctx, b.store, key)
-	if err != nil {
-		return nil, err
-	}
-	return chunk.DecodeRequestArchive(object)
+func (b bucketLog) readArchive(ctx context.Context, key string) (archive *chunk.RequestArchive, err error) {
+	_, _, err = catalog.ReadAndDecode(ctx, b.store, key, func(data []byte) (err error) {
+		archive, err = chunk.DecodeRequestArchive(data)
+		return err
+	})
+	return archive, err
 }
 
 // FindCorruptArchives returns, by key, the error of each corrupt request archive and checkpoint of a log.

@@ -58,22 +58,26 @@ func (b bucketLog) readRange(ctx context.Context, sequence uint64, offset, lengt
 }
 
 // readIndex returns a chunk's index, and a prefix of the object that may contain sections.
-func (b bucketLog) readIndex(ctx context.Context, sequence uint64) (*chunk.Index, []byte, error) {
-	prefix, err := b.readRange(ctx, sequence, 0, prefixSize)
+func (b bucketLog) readIndex(ctx context.Context, sequence uint64) (index *chunk.Index, prefix []byte, err error) {
+	err = catalog.ConfirmCorruption(func() (_ []byte, err error) {
+		if prefix, err = b.readRange(ctx, sequence, 0, prefixSize); err != nil {
+			return nil, err
+		}
+		if indexEnd, err := chunk.GetIndexEnd(prefix); err == nil && indexEnd > len(prefix) {
+			if prefix, err = b.readRange(ctx, sequence, 0, indexEnd); err != nil {
+				return nil, err
+			}
+		}
+		if index, err = chunk.DecodeIndex(prefix); err == nil {
+			err = b.checkLocation(index, sequence)
+		}
+		if err != nil {
+			err = fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
+		}
+		return prefix, err
+	})
 	if err != nil {
 		return nil, nil, err
-	}
-	if indexEnd, err := chunk.GetIndexEnd(prefix); err == nil && indexEnd > len(prefix) {
-		if prefix, err = b.readRange(ctx, sequence, 0, indexEnd); err != nil {
-			return nil, nil, err
-		}
-	}
-	index, err := chunk.DecodeIndex(prefix)
-	if err == nil {
-		err = b.checkLocation(index, sequence)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
 	}
 	return index, prefix, nil
 }

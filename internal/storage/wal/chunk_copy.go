@@ -100,19 +100,15 @@ func (b bucketLog) restoreLastChunks(ctx context.Context, end uint64) (uint64, e
 // readCopy returns a nil object for a copy that is absent or corrupt, and for one whose owner did not write the
 // previous chunk, which a successor of a release without copies can have replaced.
 func (b bucketLog) readCopy(ctx context.Context, sequence uint64) (object []byte, _ storedChunk, _ error) {
-	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkCopyKey(b.log, sequence))
+	object, stored, err := b.readChunkObject(ctx, catalog.FormatChunkCopyKey(b.log, sequence), sequence)
 	if err != nil {
 		return nil, storedChunk{}, ignoreDamage(err)
 	}
-	index, records, err := chunk.Decode(object)
-	if err != nil || b.checkLocation(index, sequence) != nil {
-		return nil, storedChunk{}, ignoreDamage(err)
-	}
 	previous, err := b.readOptionalIndex(ctx, sequence-1)
-	if err != nil || previous != nil && previous.OwnerNonce != index.OwnerNonce {
+	if err != nil || previous != nil && previous.OwnerNonce != stored.index.OwnerNonce {
 		return nil, storedChunk{}, err
 	}
-	return object, storedChunk{index, records, len(object)}, nil
+	return object, stored, nil
 }
 
 // planCopy returns a replacement without data unless the faulty chunk has a copy that fits its neighbors.

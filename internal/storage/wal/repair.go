@@ -215,7 +215,7 @@ func (t *term) planRestoration(fault Fault) (planned replacement, isInMemory boo
 
 // planSalvage keeps the sections of a faulty chunk whose checksums are valid.
 func (b bucketLog) planSalvage(ctx context.Context, fault Fault, successor *chunk.Index) (replacement, error) {
-	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkKey(b.log, fault.Sequence))
+	object, _, err := b.readChunkObject(ctx, catalog.FormatChunkKey(b.log, fault.Sequence), fault.Sequence)
 	if ignoreDamage(err) != nil {
 		return replacement{}, err
 	}

@@ -114,18 +114,26 @@ type storedChunk struct {
 }
 
 func (b bucketLog) readChunk(ctx context.Context, sequence uint64) (storedChunk, error) {
-	object, _, err := objstore.Read(ctx, b.store, catalog.FormatChunkKey(b.log, sequence))
-	if err != nil {
-		return storedChunk{}, err
-	}
-	index, records, err := chunk.Decode(object)
-	if err == nil {
-		err = b.checkLocation(index, sequence)
-	}
-	if err != nil {
-		return storedChunk{}, fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
-	}
-	return storedChunk{index, records, len(object)}, nil
+	_, stored, err := b.readChunkObject(ctx, catalog.FormatChunkKey(b.log, sequence), sequence)
+	return stored, err
+}
+
+// readChunkObject reads a chunk or its copy. With format.ErrCorrupt, object has the stored bytes.
+func (b bucketLog) readChunkObject(
+	ctx context.Context, key string, sequence uint64,
+) (object []byte, stored storedChunk, err error) {
+	object, _, err = catalog.ReadAndDecode(ctx, b.store, key, func(data []byte) error {
+		index, records, err := chunk.Decode(data)
+		if err == nil {
+			err = b.checkLocation(index, sequence)
+		}
+		if err != nil {
+			return fmt.Errorf("decode chunk %d of log %d: %w", sequence, b.log, err)
+		}
+		stored = storedChunk{index, records, len(data)}
+		return nil
+	})
+	return object, stored, err
 }
 
 // checkLocation returns an error unless index belongs to the key of sequence.
