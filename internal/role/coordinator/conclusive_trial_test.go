@@ -18,7 +18,8 @@ func TestTrialOverridesAPredictedSaturationOnlyIfItCoversAllReads(t *testing.T) 
 		isGranted    bool
 	}{
 		"the peer keeps up":        {feature.ReadShift, 1000, 0, true},
-		"scans are short":          {feature.ReadShift, 1000, 0.1, true},
+		"scans are short":          {feature.ReadShift, 1000, 0.01, true},
+		"a window has few scans":   {feature.ReadShift, 1000, 0.1, false},
 		"the peer falls behind":    {feature.ReadShift, 600, 0, false},
 		"a proxy shifts no reads":  {0, 1000, 0, false},
 		"scans outlast the window": {feature.ReadShift, 1000, 2, false},

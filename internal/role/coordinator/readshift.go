@@ -26,6 +26,9 @@ const (
 	maxTrialWindowCount = 3
 	// The wait after a failed trial doubles from minTrialBackoff to maxTrialBackoff.
 	minTrialBackoff, maxTrialBackoff = 2 * time.Second, 32 * time.Second
+	// maxShortScanDuration is the wait at which a proxy returns reads. A window has too few longer scans for a verdict, and
+	// a replica that cannot take them has a long queue before a proxy sees it.
+	maxShortScanDuration = 20 * time.Millisecond
 	// maxLongScanShare is the share of a node's cores up to which a trial may miss its scans.
 	maxLongScanShare = 0.1
 )
@@ -90,11 +93,11 @@ func (s *scheduler) shiftReadsLocked(node *nodeState, now time.Time) (hasPassed 
 	return trial.hasPassed
 }
 
-// hasLongScans reports whether a significant part of the node's work may not finish within the window of a trial.
+// hasLongScans reports whether a significant part of the node's work is in scans above maxShortScanDuration.
 func (n *nodeState) hasLongScans() bool {
 	scanCores := 0.0
 	for _, replica := range n.report.GetReplicas() {
-		if float64(replica.GetMeanScanSeconds()) > minWindowDuration.Seconds() {
+		if float64(replica.GetMeanScanSeconds()) > maxShortScanDuration.Seconds() {
 			scanCores += float64(replica.GetScanCores())
 		}
 	}

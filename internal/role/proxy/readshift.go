@@ -53,31 +53,51 @@ type shiftState struct {
 func (s *shiftState) recordResponse(
 	response *seguepb.ReadResponse, class readClass, isStrong bool, duration time.Duration,
 ) {
-	isLate := true
-	switch response.GetError() {
-	case seguepb.ReadError_READ_ERROR_OVERLOADED, seguepb.ReadError_READ_ERROR_CANCELED:
+	switch code := response.GetError(); {
+	case code == seguepb.ReadError_READ_ERROR_OVERLOADED || code == seguepb.ReadError_READ_ERROR_CANCELED:
 		s.failedCount.Add(1)
-	case seguepb.ReadError_READ_ERROR_NONE:
-		s.answeredCount.Add(1)
-		executionTime, logWaitTime := time.Duration(response.GetExecutionUs())*time.Microsecond, time.Duration(0)
-		if isStrong {
-			logWaitTime = s.recordLogWait(response)
-		}
-		s.executionMicroseconds.Add(uint64((executionTime - logWaitTime).Microseconds()))
-		waitTime, roundTripTime := max(duration-executionTime, 1), time.Duration(s.roundTripTime.Load())
-		if roundTripTime == 0 || waitTime < roundTripTime {
-			roundTripTime = waitTime
-			s.roundTripTime.Store(int64(roundTripTime))
-		}
-		// The node's own figure omits the time in its socket, and roundTripTime includes a queue that was never empty.
-		waitTime = max(waitTime-roundTripTime, time.Duration(response.GetQueueWaitMs())*time.Millisecond)
-		waitTime = max(waitTime-lateExecutionFactor*executionTime, 0)
-		s.waitMicroseconds.Add(uint64(min(waitTime, 2*maxShiftWait).Microseconds()))
-		isLate = waitTime > maxShiftWait
-	default:
-		// The other errors concern one request or one replica, which may belong to any collection, and are no sign of load.
-		return
+		s.setLate(class, true)
+	// Another error concerns one request or one replica, so only the time of its execution is a sign of load.
+	case code == seguepb.ReadError_READ_ERROR_NONE || response.GetExecutionUs() > 0:
+		s.recordTimes(response, class, isStrong, duration)
 	}
+}
+
+// recordAbandonedCall takes the response to the cancellation of a read that has ended without a result. The call is
+// not missed, since its deadline may be too short for any node, but its times count.
+func (s *shiftState) recordAbandonedCall(
+	response *seguepb.ReadResponse, class readClass, isStrong bool, duration time.Duration,
+) {
+	if response.GetExecutionUs() == 0 && response.GetQueueWaitMs() == 0 {
+		// A node before 0.8.0 reports no time, so a queue shows as more execution time than its cores have.
+		executionTime := max(duration-time.Duration(s.roundTripTime.Load()), 0)
+		response.ExecutionUs = uint32(min(executionTime.Microseconds(), math.MaxUint32))
+	}
+	s.recordTimes(response, class, isStrong, duration)
+}
+
+func (s *shiftState) recordTimes(
+	response *seguepb.ReadResponse, class readClass, isStrong bool, duration time.Duration,
+) {
+	s.answeredCount.Add(1)
+	executionTime, logWaitTime := time.Duration(response.GetExecutionUs())*time.Microsecond, time.Duration(0)
+	if isStrong {
+		logWaitTime = s.recordLogWait(response)
+	}
+	s.executionMicroseconds.Add(uint64((executionTime - logWaitTime).Microseconds()))
+	waitTime, roundTripTime := max(duration-executionTime, 1), time.Duration(s.roundTripTime.Load())
+	if response.GetError() == seguepb.ReadError_READ_ERROR_NONE && (roundTripTime == 0 || waitTime < roundTripTime) {
+		roundTripTime = waitTime
+		s.roundTripTime.Store(int64(roundTripTime))
+	}
+	// The node's own figure omits the time in its socket, and roundTripTime includes a queue that was never empty.
+	waitTime = max(waitTime-roundTripTime, time.Duration(response.GetQueueWaitMs())*time.Millisecond)
+	waitTime = max(waitTime-lateExecutionFactor*executionTime, 0)
+	s.waitMicroseconds.Add(uint64(min(waitTime, 2*maxShiftWait).Microseconds()))
+	s.setLate(class, waitTime > maxShiftWait)
+}
+
+func (s *shiftState) setLate(class readClass, isLate bool) {
 	if s.isLate[class].Load() != isLate {
 		s.isLate[class].Store(isLate)
 	}

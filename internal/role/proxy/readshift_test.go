@@ -180,3 +180,33 @@ func TestCancellationCountsAsAFailedCallOnlyIfAnotherReplicaHasAnswered(t *testi
 		}
 	}
 }
+
+func TestTimesOfAnAbandonedCallCount(t *testing.T) {
+	const canceled = seguepb.ReadError_READ_ERROR_CANCELED
+	for name, test := range map[string]struct {
+		response                            *readcodec.Response
+		expectedExecutionUs, expectedWaitUs uint64
+	}{
+		"after a wait":   {&readcodec.Response{Error: canceled, ExecutionUs: 30000, QueueWaitMs: 120}, 30000, 40000},
+		"in the queue":   {&readcodec.Response{Error: canceled, QueueWaitMs: 150}, 0, 40000},
+		"without a wait": {&readcodec.Response{Error: canceled, ExecutionUs: 150000}, 150000, 0},
+		"without times":  {&readcodec.Response{Error: canceled}, 150000, 0},
+		"at the node's deadline": {
+			&readcodec.Response{Error: seguepb.ReadError_READ_ERROR_UNAVAILABLE, ExecutionUs: 30000}, 30000, 40000,
+		},
+	} {
+		frame, err := test.response.AppendBinary(nil)
+		require.NoError(t, err)
+		reader := newTestReader(t, Config{}, makeCollection(startNodes(t, 1)))
+		r := acquireRead(reader, &readPlan{}, readClock()) // finishCall releases it.
+		r.resetShards(reader.router.table.Load().byID[1])
+		node := r.route.shards[0].nodes[0]
+		c := r.addCall(node, readClock())
+		r.finishCalls()
+		require.NoError(t, node.finishCall(c, frame, c.sendTime+150*time.Millisecond))
+		assert.Equal(t, test.expectedExecutionUs, node.shift.executionMicroseconds.Load(), name)
+		assert.Equal(t, test.expectedWaitUs, node.shift.waitMicroseconds.Load(), name)
+		assert.Equal(t, test.expectedWaitUs > 0, node.shift.isLate[r.class].Load(), name)
+		assert.Zero(t, node.shift.failedCount.Load(), name)
+	}
+}
