@@ -37,7 +37,13 @@ Writes then resumed in 21 of 21 such trials, within 8 s, and in 6 of 6 runs with
 **Cost.** A pass on a full bucket waits up to 15 s for its intent's PUT, and a deletion takes two passes. Each affected collection and term leaves one value in etcd. A pass that deletes an earlier leader's orphan reads
 one value per term since, and fails without etcd. Until the bucket accepts the intent, BUG-124's protection also depends on etcd keeping that value.
 
-**Remains.** The output of a refused commit stays, since the commit may still be applied, and so do the collection's other new orphans. If the bucket becomes full between a commit and its shadow, the shadow references the inputs. The collection
+**Fifth fix.** The partial outputs of the tasks that a full bucket has failed stayed as long as one commit of their collection was refused. The leader now remembers each attempt that ended before its commit began.
+No record that it has sent can name those outputs, so a separate job deletes them after the grace period, without the outcome of any swap. Unlike the failed attempt above, it reads no record.
+`TestRefusedCommitKeepsItsOutputsButNotThoseOfAFailedTask` fails without it, and applies the refused commit late. It was not run on a cluster. It costs one listing per batch of failures, only while the passes are blocked.
+
+**A configured quota was not built.** Refusing writes early needs the quota, which S3 does not report, and so a new setting that every operator would have to keep current.
+
+**Remains.** The output of a refused commit stays, since the commit may still be applied, and so do the collection's new orphans from an earlier leader or from a commit that failed. If the bucket becomes full between a commit and its shadow, the shadow references the inputs. The collection
 then keeps them, and its other garbage since the last complete pass (`TestKnownBugFullBucketKeepsTheInputsOfACommitWithoutAShadow`).
 
 **A reserve object was not built.** An independent tester (a model) stopped writes for good with 5 MB of live rows under a quota of 30 MiB. Space that is not yet garbage becomes free only after a flush and a merge, which first need about the unflushed bytes

@@ -51,6 +51,8 @@ type collectionState struct {
 	checkpoint             *checkpoint
 	checkpointTime         time.Time
 	isCollectingCheckpoint bool
+	isCollectingAbandoned  bool
+	abandonedBackoff       jobs.Backoff
 
 	// Every file outside snapshots is of cleanGeneration. While suspects is not nil, it has
 	// the unreferenced files that may not be of suspectGeneration.
@@ -91,6 +93,7 @@ func (s *Service) SchedulePassesLocked(now time.Time) {
 		collection.applyChanges()
 		s.schedulePassLocked(collection, now)
 		s.scheduleCheckpointLocked(collection, now)
+		s.scheduleAbandonedLocked(collection, now)
 	}
 }
 
@@ -142,6 +145,9 @@ func (s *Service) schedulePassLocked(collection *collectionState, now time.Time)
 				collection.listTime = time.Time{}
 			}
 			return
+		}
+		if lists {
+			collection.forgetAbandonedLocked(now)
 		}
 		collection.isPending, collection.unreferencedBytes = collection.isPending || plan.Pending, 0
 		maps.DeleteFunc(plan.Remaining, func(key string, _ uint64) bool {

@@ -66,10 +66,12 @@ func (r *Runner) StartAttemptLocked(
 	}
 	r.attempts[collection.ID][task.AttemptId] = attempt
 	slot := r.Pool.acquireSlot(worker, task, attempt.ReplacesOldFiles)
+	hasBegunCommit := false
 	r.StartJob(func() error {
 		defer cancel(nil)
 		result, err := r.callWorker(ctx, slot, worker, task)
 		if err == nil {
+			hasBegunCommit = true
 			err = commit(ctx, result)
 		}
 		if err != nil && ctx.Err() != nil {
@@ -80,6 +82,9 @@ func (r *Runner) StartAttemptLocked(
 		delete(r.attempts[collection.ID], task.AttemptId)
 		if len(r.attempts[collection.ID]) == 0 {
 			delete(r.attempts, collection.ID)
+		}
+		if !hasBegunCommit {
+			collection.AbandonedAttempts[task.AttemptId] = time.Now()
 		}
 		if err != nil {
 			collection.RequestListingLocked(time.Now().Add(OrphanListingDelay))

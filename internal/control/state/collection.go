@@ -30,6 +30,9 @@ type Collection struct {
 	HasOldFiles bool
 	// ListingRequestTime is zero, or when garbage collection should look for files that no record names.
 	ListingRequestTime time.Time
+	// AbandonedAttempts has, by ID, the failure times of this term's attempts that never began a commit. Garbage
+	// collection removes the entries.
+	AbandonedAttempts map[string]time.Time
 
 	shardsByID map[uint32]*Shard
 	// reportedErrors has the errors that name an object of the collection, and whether an audit has taken each.
@@ -97,7 +100,9 @@ func (c *Cluster) syncDirectoryLocked(changed map[uint64]bool) {
 		listed[collectionID] = true
 		collection := c.Collections[collectionID]
 		if collection == nil {
-			collection = &Collection{ID: collectionID, operationSlot: make(chan struct{}, 1)}
+			collection = &Collection{
+				ID: collectionID, AbandonedAttempts: map[string]time.Time{}, operationSlot: make(chan struct{}, 1),
+			}
 			c.Collections[collectionID], changed[collectionID] = collection, true
 		}
 		if dropped != collection.Dropped {
