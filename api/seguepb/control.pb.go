@@ -648,9 +648,10 @@ type NodeReport struct {
 	FilterUses map[uint64]*FilterUses `protobuf:"bytes,40,rep,name=filter_uses,json=filterUses,proto3" json:"filter_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The CPU time of the process per second, as a moving average.
 	UsedCores float32 `protobuf:"fixed32,30,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
-	// Query nodes: used_cores without the periods in which a replica loaded.
+	// Query nodes and proxies: used_cores without the periods in which a replica loaded.
 	ServingCores *float32 `protobuf:"fixed32,70,opt,name=serving_cores,json=servingCores,proto3,oneof" json:"serving_cores,omitempty"`
-	// Query nodes: the cores that the process can get, after stolen time, run-queue waits and its cgroup's quota.
+	// Query nodes and proxies: the cores that the process can get, after stolen time, run-queue waits and its cgroup's
+	// quota. A proxy averages this and serving_cores over less time than used_cores, and sets them only with searches.
 	AvailableCores float32 `protobuf:"fixed32,71,opt,name=available_cores,json=availableCores,proto3" json:"available_cores,omitempty"`
 	// Query nodes: reads have occupied nearly all slots in the last fraction of a second.
 	IsSaturated bool `protobuf:"varint,75,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`

@@ -1,4 +1,4 @@
-# BUG-3310: a proxy that has lost most of its cores keeps its clients
+# BUG-3310: a proxy that had lost most of its cores kept its clients
 
 **Finder.** [The full-size run of 0.8.0](../measurements/where-the-time-goes-in-0.8.0.md), with 250 million rows on separate machines.
 
@@ -18,9 +18,9 @@ The sum of the first two, about 7 s, is near the run's 8 s. We have not checked 
 In that run's samples, the episodes at seconds 378, 428, 607 and 663 began within 10 s after the proxy had got clients again, following a time without any. Stolen time depends on demand: one proxy lost about 1 core while idle, and 4 a second after its clients had returned.
 So an idle proxy's cores cannot decide its readmission.
 
-## Tried: ejection by search latency and lost cores
+## First attempt: ejection by search latency and lost cores
 
-[The patch](bug-3310-starved-proxy-ejection.patch) is **not applied**: it ejects sooner, but the p99 on real processes was no better, and more searches failed.
+That patch was **not applied** at first: it ejected sooner, but the p99 on real processes was no better, and more searches failed.
 
 Each proxy reports its used and available cores as query nodes do, averaged over 1 s. The leader ejects one for which all of this holds for 0.5 s, if the bound on ejected proxies has room:
 
@@ -52,8 +52,37 @@ The recorded failures were timeouts in the proxy's read queue; those of the run 
 **Why the p99 did not follow.** An ejection moves only new searches. Those that the proxy has already queued stay, and 2 s of a fifth of the traffic are 4% of a window, so they still set its p99. An earlier ejection helps only if the queue grows slowly, as in the full-size run, where the proxy kept over a core. Here it kept a few percent of one.
 With the patch, the fault's first second was also usually worse. One suspect is the measurement itself: a sample of `/proc` takes 0.9 ms of CPU time, four times a second, which matters at such a share. We did not isolate that.
 
-**Open. Left to try.** Measure the patch on a quiet machine, with a proxy that keeps about 80% of the CPU time that it needs, and sample `/proc` only while reads are queued. Let an ejected proxy refuse its queued reads, so that SDKs repeat them elsewhere.
-Lengthen the ejection of a proxy that is slow again as soon as it returns, since that is when most episodes began. The patch has not run beside released nodes; it ignores proxies that report no cores.
+## Fix
 
-**Test.** `TestKnownBugProxyWithSlowSearchesKeepsItsClients` is an expected failure. One of nine simulated proxies reports searches of 1.4 s, and is not ejected after 3 s, either because a peer has recovered or because its probes take only 10 ms.
-`TestProxyWithSlowSearchesAndSlowProbesIsEjectedAmongSteadyPeers` passes the same check without those triggers. A fix that adds fields to the report must also set them in this test, as the patch does.
+The same rule is now applied, with these changes:
+
+- A proxy averages its cores over 0.5 s instead of 1 s, and reads `/proc` only for a report with searches.
+- It is ejected at once if the bound has room. Otherwise it displaces a peer like any slow node.
+- An ejection that begins within a minute after the last one lasts twice as long, up to 4 minutes, since most episodes began at a proxy's return.
+
+An ejected proxy does not refuse its queued reads. Once its clients had left, it answered them within a second in the runs below.
+
+**Why the first measurement misled.** In the full-size run's samples, a starved proxy kept 1.1 to 1.6 cores, and its mean latency rose over 1 to 5 s before it passed 500 ms. A process at nice 19 gets almost no CPU time, so it could neither report nor hand over.
+A hypervisor instead stops a processor for some milliseconds and accounts for it. We imitated that: `SIGSTOP` and `SIGCONT` in a cycle, with the stopped time as the steal column of a private `/proc/stat`.
+
+**Real processes.** 2,000 searches/s over 20 connections to five proxies with `GOMAXPROCS=1`, of which each needed 0.11 to 0.15 cores. The fault lasted 14 s. Both versions ran at the same time, on a host with a load average of 78 to 192.
+Each cell lists its runs in order. In these runs no search failed, and no answer was wrong.
+
+| The proxy runs for | Version | Ejected after, s | Worst 10 s p99, ms |
+| --- | --- | --- | --- |
+| 3 ms of 63 | Before | 3.4, 2.6, 3.9 | 2,580, 569, 1,133 |
+| | Now | 1.1, 1.3, 1.3 | 369, 198, 709 |
+| 1 ms of 18, so that its probes are often fast | Before | never, never, 12.8 | 81, 83, 175 |
+| | Now | 1.5, 2.6, 1.2 | 57, 62, 108 |
+| 10 ms of 30, which suffices | Before, now | never | 42, 51 |
+| Control: no fault | Before, now | never | 150, 119 |
+| Control: 600 closed-loop clients on one proxy, two runs | Before, now | never | |
+
+Three further pairs first stopped another proxy for 280 ms of 285, for 4 s and without stolen time, to make it a recovered peer. Neither version ejected that one in time, so it set the worst window: 2.4 to 3.6 s, and 56 failed searches in one run of the earlier version.
+The starved proxy was then ejected after 1.2 s instead of 2.6 to 2.7 s.
+
+**Remains.** This was not run again at full size. The searches of the first 1.5 s are still slow. A loss that neither stolen time, a run queue nor a quota shows is found only by the probes. So is that of a proxy before 0.8.0, or of one without a peer that has clients.
+
+**Tests.** `TestProxyThatHasLostItsCoresIsEjected` replaces the expected failure, and adds the cores to its reports. Also `TestStarvedProxyIsEjectedAfterThreeReportsAndReturns`, `TestProxyIsNotEjectedUnlessItsMachineDelaysItsSearches` and `TestStarvedProxyWaitsOnlyToDisplaceAnEjectedPeer`.
+
+**Cost.** A proxy with searches reads `/proc` four times a second, which took 0.9 ms each in the first attempt. By the replay, most ejections are of a proxy whose mean would have stayed between 100 and 500 ms.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"syscall"
 	"time"
@@ -13,12 +14,14 @@ const CPUTimeConstant = 5 * time.Second
 type RateMeter struct {
 	sampleTime  time.Time
 	total, rate float64
+	// timeConstant replaces CPUTimeConstant unless it is 0.
+	timeConstant time.Duration
 }
 
 // AddSample takes the total at now, and returns its average growth per second.
 func (m *RateMeter) AddSample(total float64, now time.Time) float64 {
 	if elapsed := now.Sub(m.sampleTime).Seconds(); !m.sampleTime.IsZero() && elapsed > 0 {
-		weight := 1 - math.Exp(-elapsed/CPUTimeConstant.Seconds())
+		weight := 1 - math.Exp(-elapsed/cmp.Or(m.timeConstant, CPUTimeConstant).Seconds())
 		m.rate += weight * ((total-m.total)/elapsed - m.rate)
 	}
 	m.sampleTime, m.total = now, total

@@ -20,6 +20,8 @@ const (
 	// minAvailableShare is the least part of its cores that a node reports as available.
 	minAvailableShare = 0.1
 	controlGroupRoot  = "/sys/fs/cgroup"
+	// proxyTimeConstant is short, because a starved proxy delays its clients until the leader ejects it.
+	proxyTimeConstant = 500 * time.Millisecond
 )
 
 // cpuSample has totals in seconds. One that the system does not provide is 0.
@@ -85,7 +87,7 @@ func readQuotaCores(root string, groups []procfs.Cgroup) float64 {
 	return quotaCores
 }
 
-// capacityMeter measures what a query node needs while it only serves, and the cores that it can get.
+// capacityMeter measures what a query node or a proxy needs while it only serves, and the cores that it can get.
 type capacityMeter struct {
 	// elapsed averages the constant 1. A division by it removes the bias of an average that has begun at 0.
 	elapsed, used, stolen RateMeter
@@ -94,6 +96,12 @@ type capacityMeter struct {
 	// completeCount is the number of replicas at the previous sample, or -1 if one of them loaded.
 	completeCount int
 	quotaCores    float64
+}
+
+func (m *capacityMeter) setTimeConstant(timeConstant time.Duration) {
+	for _, meter := range []*RateMeter{&m.elapsed, &m.used, &m.stolen, &m.servingElapsed, &m.servingUsed, &m.servingWait} {
+		meter.timeConstant = timeConstant
+	}
 }
 
 // fillReport must follow the components, which add the replicas.

@@ -43,6 +43,9 @@ type Latency struct {
 	// store is nil unless the process is judged by it.
 	store      *seguepb.StoreLatency
 	storeDelay time.Duration
+	// load is set only for a proxy. starvationStartTime is zero unless load shows that it lacks its cores.
+	load                proxyLoad
+	starvationStartTime time.Time
 	// excusedDelay is the delay that the node's logs explain. isExcused is set while only that keeps it from being slow.
 	excusedDelay time.Duration
 	isExcused    bool
@@ -80,7 +83,10 @@ func (l *Latency) getSortedSample(index int) time.Duration {
 	return samples[index]
 }
 
-func (l *Latency) getDelay() time.Duration { return max(l.GetLatency(), l.storeDelay) }
+func (l *Latency) getDelay() time.Duration {
+	searchLatency, _ := l.GetStarvation()
+	return max(l.GetLatency(), l.storeDelay, searchLatency)
+}
 
 // GetEjectionDuration returns how long the node stays ejected after it was last slow.
 func (l *Latency) GetEjectionDuration() time.Duration { return EjectionDuration << l.relapseCount }
@@ -94,7 +100,8 @@ func (l *Latency) IsEjected() bool { return !l.ejectionTime.IsZero() }
 
 // Readmit ends the ejection of a node that is no longer passed to EjectSlowNodes.
 func (l *Latency) Readmit() {
-	l.ejectionTime, l.slowStartTime, l.excusedDelay, l.isExcused = time.Time{}, time.Time{}, 0, false
+	l.ejectionTime, l.slowStartTime, l.starvationStartTime = time.Time{}, time.Time{}, time.Time{}
+	l.excusedDelay, l.isExcused = 0, false
 }
 
 func (l *Latency) recordComparison(isSlow bool, now time.Time) {
@@ -150,27 +157,36 @@ func EjectSlowNodes(peers []*Latency, observerLatency time.Duration, now time.Ti
 	// Of two middle values this is the lower one, so it is never that of a slow node.
 	median := max(measured[len(measured)/2].GetLatency(), observerLatency)
 	compareStoreLatencies(measured)
+	compareLoads(measured, now)
+	maxEjectedCount := max((len(peers)-1)/2, min(len(peers)-1, 1))
 	recoveredCount, wasEjected := 0, map[*Latency]bool{}
 	for _, peer := range measured {
-		isSlow := isMuchSlower(peer.GetLatency(), median) || peer.storeDelay > 0
+		isSlow := isMuchSlower(peer.GetLatency(), median) || peer.storeDelay > 0 || peer.isStarved()
 		peer.isExcused, peer.excusedDelay = isSlow && peer.getDelay() <= peer.excusedDelay, 0
 		peer.recordComparison(isSlow && !peer.isExcused, now)
-		wasEjected[peer] = peer.IsEjected()
+		if peer.IsEjected() {
+			wasEjected[peer] = true
+		}
 		recoveredCount += peer.countRecentRecoveries(now)
 	}
 	slices.SortStableFunc(measured, func(left, right *Latency) int {
 		return cmp.Compare(right.getEjectionRank(), left.getEjectionRank())
 	})
+	ejectedCount := len(wasEjected)
 	for _, peer := range measured {
-		isNoisy := recoveredCount > peer.countRecentRecoveries(now)
+		// A starved proxy's queue grows for as long as it has clients, so it waits only if it would displace a peer.
+		isUrgent := peer.isStarved() && (peer.IsEjected() || ejectedCount < maxEjectedCount)
+		isNoisy := recoveredCount > peer.countRecentRecoveries(now) && !isUrgent
 		if !peer.slowStartTime.IsZero() && (!isNoisy || now.Sub(peer.slowStartTime) >= minNoisySlowDuration) {
+			if !peer.IsEjected() {
+				ejectedCount++
+			}
 			peer.ejectionTime, peer.ejectionDelay = now, peer.getDelay()
 		}
 	}
 	slices.SortStableFunc(measured, func(left, right *Latency) int {
 		return right.ejectionTime.Compare(left.ejectionTime)
 	})
-	maxEjectedCount := max((len(peers)-1)/2, min(len(peers)-1, 1))
 	for index, peer := range measured {
 		if index >= maxEjectedCount || now.Sub(peer.ejectionTime) >= peer.GetEjectionDuration() {
 			peer.ejectionTime = time.Time{}

@@ -101,7 +101,10 @@ func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) 
 	for index := range nodes {
 		node := s.nodes[nodes[index].ID]
 		nodes[index].IsEjected = node.latency.IsEjected()
-		if node.latency.IsEjected() && !node.wasEjected {
+		if !node.latency.IsEjected() {
+			node.ejectionCause = ""
+		} else if node.ejectionCause == "" {
+			node.ejectionCause = node.describeDelay()
 			s.logger.Warn(
 				"ejecting a slow node",
 				"node_id",
@@ -109,10 +112,9 @@ func (s *scheduler) ejectSlowNodesLocked(nodes []placement.Node, now time.Time) 
 				"latency",
 				node.latency.GetLatency().String(),
 				"cause",
-				node.describeDelay(),
+				node.ejectionCause,
 			)
 		}
-		node.wasEjected = node.latency.IsEjected()
 	}
 }
 
@@ -122,10 +124,14 @@ func (n *nodeState) describeEjection() string {
 		return ""
 	}
 	return fmt.Sprintf("was much slower than its peers within the last %s, so it hands over its clients and logs; %s",
-		n.latency.GetEjectionDuration(), n.describeDelay())
+		n.latency.GetEjectionDuration(), n.ejectionCause)
 }
 
 func (n *nodeState) describeDelay() string {
+	if latency, lostShare := n.latency.GetStarvation(); latency > 0 {
+		return fmt.Sprintf("it has lost %.0f%% of its cores, and its searches take %s",
+			100*lostShare, latency.Round(time.Millisecond))
+	}
 	if delay := n.latency.GetStoreDelay(); delay > 0 {
 		return fmt.Sprintf("its requests to the bucket take %s", delay.Round(time.Millisecond))
 	}

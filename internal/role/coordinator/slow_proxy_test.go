@@ -10,10 +10,10 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-// slowProxyScenario describes nine proxies, of which one begins to take 1.4 s for its searches instead of 25 ms.
+// slowProxyScenario describes nine proxies, of which one loses most of its cores, and takes 1.4 s for its
+// searches instead of 25 ms.
 type slowProxyScenario struct {
 	// probeDelay is the round trip from the leader to the slow proxy.
 	probeDelay time.Duration
@@ -21,11 +21,13 @@ type slowProxyScenario struct {
 	hasRecoveredPeer bool
 }
 
-func (c *testCluster) setSearchLatency(proxyID string, latency time.Duration) {
+// setProxyLoad makes a proxy with 10 cores report latency, and availableCores of which it uses 2.
+func (c *testCluster) setProxyLoad(proxyID string, latency time.Duration, availableCores float32) {
 	const searchCount = 100
 	c.runLocked(func() {
 		c.nodes[proxyID].extendReport = func(report *seguepb.NodeReport) {
 			report.SearchCount = searchCount
+			report.ServingCores, report.AvailableCores = new(float32(2)), availableCores
 			report.SearchLatenciesUs = slices.Repeat([]uint32{uint32(latency.Microseconds())}, searchCount)
 		}
 	})
@@ -40,7 +42,7 @@ func (s slowProxyScenario) checkEjection(c *testCluster) error {
 		if !slices.Contains(c.listNodeIDs(), id) {
 			c.startNode(id, 1, node.CapabilityProxy)
 		}
-		c.setSearchLatency(id, 25*time.Millisecond)
+		c.setProxyLoad(id, 25*time.Millisecond, 9)
 	}
 	time.Sleep(5 * time.Second)
 	if s.hasRecoveredPeer {
@@ -51,7 +53,7 @@ func (s slowProxyScenario) checkEjection(c *testCluster) error {
 	}
 	require.False(c, c.getDirective(slowID).GetIsEjected())
 
-	c.setSearchLatency(slowID, 1400*time.Millisecond)
+	c.setProxyLoad(slowID, 1400*time.Millisecond, 3.5)
 	c.setDelay(slowID, s.probeDelay)
 	time.Sleep(ejectionTimeout)
 	if !c.getDirective(slowID).GetIsEjected() {
@@ -65,13 +67,13 @@ func TestProxyWithSlowSearchesAndSlowProbesIsEjectedAmongSteadyPeers(t *testing.
 	require.NoError(t, simulateViolation(t, slowProxyScenario{probeDelay: 50 * time.Millisecond}.checkEjection))
 }
 
-func TestKnownBugProxyWithSlowSearchesKeepsItsClients(t *testing.T) {
+func TestProxyThatHasLostItsCoresIsEjected(t *testing.T) {
 	for name, scenario := range map[string]slowProxyScenario{
 		"a peer has recovered": {probeDelay: 50 * time.Millisecond, hasRecoveredPeer: true},
 		"its probes are fast":  {probeDelay: 10 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "BUG-3310", simulateViolation(t, scenario.checkEjection))
+			require.NoError(t, simulateViolation(t, scenario.checkEjection))
 		})
 	}
 }
