@@ -14,8 +14,10 @@ func TestLargeDecommissionKeepsTheReplicasInTwoZones(t *testing.T) {
 		m.setZones(6, 6)
 		m.runUntilStable()
 		require.Zero(t, m.countSingleZoneShards(), "seed %d", seed)
-		for index := range m.nodes {
-			m.nodes[index].DrainRequested, m.nodes[index].Leaving = index%6 < 4, index%6 < 4
+		for zone := range 2 {
+			for _, index := range random.Perm(6)[:4] {
+				m.nodes[6*zone+index].DrainRequested, m.nodes[6*zone+index].Leaving = true, true
+			}
 		}
 		m.runUntilStable()
 		require.Len(t, PlanDrains(m.nodes, m.shards, m.replicas, nil).Granted, 8, "seed %d", seed)
