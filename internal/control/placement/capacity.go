@@ -28,10 +28,10 @@ type Prediction struct {
 type capacityPlanner struct {
 	// current has the replicas that serve now, and settled those that serve once the running restarts and
 	// loads have finished.
-	current, settled loadModel
-	nodes            []*Node
-	replicas         Replicas
-	copies           map[ShardKey]string
+	current, settled      loadModel
+	nodes                 []*Node
+	replicas              Replicas
+	copies, droppedCopies map[ShardKey]string
 	// copyCounts has the number of each node's temporary replicas, and copyHolders their nodes.
 	copyCounts  map[*Node]int
 	copyHolders map[*Shard][]*Node
@@ -45,14 +45,15 @@ type capacityPlanner struct {
 
 func newCapacityPlanner(nodes []Node, shards []Shard, replicas Replicas) *capacityPlanner {
 	p := &capacityPlanner{
-		current:     newLoadModel(),
-		settled:     newLoadModel(),
-		replicas:    replicas,
-		copies:      map[ShardKey]string{},
-		copyCounts:  map[*Node]int{},
-		copyHolders: map[*Shard][]*Node{},
-		isUnsettled: map[*Node]bool{},
-		awaitedBy:   map[*Node]*Node{},
+		current:       newLoadModel(),
+		settled:       newLoadModel(),
+		replicas:      replicas,
+		copies:        map[ShardKey]string{},
+		droppedCopies: map[ShardKey]string{},
+		copyCounts:    map[*Node]int{},
+		copyHolders:   map[*Shard][]*Node{},
+		isUnsettled:   map[*Node]bool{},
+		awaitedBy:     map[*Node]*Node{},
 	}
 	nodesByID := map[string]*Node{}
 	for index := range nodes {
@@ -147,6 +148,9 @@ func (p *capacityPlanner) findBlocker(node *Node, targets targetRule) string {
 		}
 	}
 	if saturated != nil && !node.IsRollback {
+		if !p.isSettling && p.moveCopy(node, saturated, targets) {
+			return saturated.ID + " lacks the cores for its searches, so a temporary replica moves to another node"
+		}
 		return saturated.ID + " lacks the cores for its searches, and no node has room for a temporary replica" +
 			describeRemedies(true)
 	}

@@ -7,6 +7,8 @@ const (
 	minCopiedUtilization = 1e-4
 	// A copy on a node whose Node.GetStretch is at least starvedStretch is not worth waiting for.
 	starvedStretch = 2
+	// maxMovingCopyCount bounds the temporary replicas of a shard: two that stay, and one that is to be dropped.
+	maxMovingCopyCount = 3
 )
 
 // targetRule selects the nodes that may take a temporary replica for another node's restart.
@@ -65,15 +67,51 @@ func (p *capacityPlanner) addCopy(shard *Shard, target *Node) {
 	p.copyHolders[shard] = append(p.copyHolders[shard], target)
 }
 
-// removeCopy undoes the last addCopy of shard.
+// removeCopy undoes addCopy.
 func (p *capacityPlanner) removeCopy(shard *Shard, target *Node) {
 	p.settled.removeReplica(shard, target)
 	p.copyCounts[target]--
-	if holders := p.copyHolders[shard]; len(holders) > 1 {
-		p.copyHolders[shard] = holders[:len(holders)-1]
-	} else {
+	p.copyHolders[shard] = slices.DeleteFunc(p.copyHolders[shard], func(holder *Node) bool { return holder == target })
+	if len(p.copyHolders[shard]) == 0 {
 		delete(p.copyHolders, shard)
 	}
+}
+
+// moveCopy takes one step that moves a temporary replica from saturated, a node that the restart of stopped would
+// saturate. It drops the replica if the serving ones can take its reads, and otherwise orders one with which they can.
+// PlanReplicas chooses the target for a single replica by bytes, and not by load.
+func (p *capacityPlanner) moveCopy(stopped, saturated *Node, rule targetRule) (hasMoved bool) {
+	for _, shard := range slices.Clone(p.settled.shards[stopped]) {
+		if shard.ReplicaCount > 1 || shard.Parent != nil || !slices.Contains(p.copyHolders[shard], saturated) ||
+			slices.Contains(p.copyHolders[shard], stopped) ||
+			1/saturated.getSpeed(shard) <= minCopiedUtilization*saturated.CoreCount ||
+			saturated.hasLastView(shard.Key, p.current.holders[shard]) {
+			continue
+		}
+		limit := max(saturatedUtilization, p.settled.getUtilization(stopped))
+		p.removeCopy(shard, saturated)
+		isCovered := func() bool {
+			utilizations := p.settled.predictUtilizations(stopped)
+			isSaturated := func(holder *Node) bool { return utilizations[holder] > saturatedUtilization }
+			return len(p.copyHolders[shard]) > 0 && !slices.ContainsFunc(p.copyHolders[shard], isSaturated)
+		}
+		if isCovered() && p.settled.getUtilization(stopped) <= limit {
+			p.droppedCopies[shard.Key], p.isSettling = saturated.ID, true
+			return true
+		}
+		target := p.findLeastUtilizedTarget(shard, stopped, rule, saturatedUtilization)
+		if target != nil && len(p.replicas[shard.Key]) <= maxMovingCopyCount {
+			if p.addCopy(shard, target); isCovered() {
+				p.copies[shard.Key], p.isSettling, hasMoved = target.ID, true, true
+			} else {
+				p.removeCopy(shard, target)
+			}
+		}
+		if p.addCopy(shard, saturated); hasMoved {
+			return true
+		}
+	}
+	return false
 }
 
 // addCopies reports whether temporary replicas would keep the utilizations within limit while node restarts, and
@@ -107,11 +145,20 @@ func (p *capacityPlanner) addCopies(node *Node, rule targetRule, limit float64) 
 // findCopyTarget returns the least utilized node that can share shard within limit while stopped restarts, or nil. It
 // prefers one without a drain request. A copy that cannot load or is insufficient gets one successor, so that a damaged
 // shard does not spread over the cluster.
-func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targetRule, limit float64) (target *Node) {
+func (p *capacityPlanner) findCopyTarget(shard *Shard, stopped *Node, rule targetRule, limit float64) *Node {
 	extraCount := len(p.replicas[shard.Key]) - shard.ReplicaCount
 	if shard.Superseded || extraCount < 0 || extraCount > 1 {
 		return nil
 	}
+	return p.findLeastUtilizedTarget(shard, stopped, rule, limit)
+}
+
+func (p *capacityPlanner) findLeastUtilizedTarget(
+	shard *Shard,
+	stopped *Node,
+	rule targetRule,
+	limit float64,
+) (target *Node) {
 	lowest, remainingSpeed := limit, p.settled.sumSpeeds(shard, stopped)
 	for _, node := range p.nodes {
 		utilization := max(p.settled.getUtilization(node), p.current.getUtilization(node)) +

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
 func TestCopyGoesOnlyToANodeThatServesAndIsNotAboutToRestart(t *testing.T) {
@@ -71,15 +68,13 @@ func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
 				m.runUntilStable()
 				startPeak := m.spreadSearches(meanUtilization)
 				plan := PlanDrains(m.nodes, m.shards, m.replicas, nil)
-				if len(plan.Granted)+len(plan.Copies) == 0 {
+				if len(plan.Granted)+len(plan.Copies)+len(plan.DroppedCopies) == 0 {
 					require.Contains(t, fmt.Sprint(plan.Blockers), "lacks the cores")
 					hasUsedRemedy = true
 					if shard := m.shards[0]; shard.ReadCores > float64(shard.ReplicaCount) {
 						meanUtilization *= 0.99 * float64(shard.ReplicaCount) / shard.ReadCores
-					} else if len(m.nodes) == 2*nodeCount {
-						require.Equal(t, 1, shard.ReplicaCount, "added nodes do not end the wait: %v", plan.Blockers)
-						meanUtilization /= 2 // BUG-3304.
 					} else {
+						require.Less(t, len(m.nodes), 2*nodeCount, "added nodes do not end the wait: %v", plan.Blockers)
 						m.addNodes(1)
 						meanUtilization *= float64(len(m.nodes)-1) / float64(len(m.nodes))
 					}
@@ -87,6 +82,14 @@ func TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy(t *testing.T) {
 				}
 				for key, nodeID := range plan.Copies {
 					m.replicas[key] = append(m.replicas[key], nodeID)
+				}
+				if len(plan.DroppedCopies) > 0 {
+					nodes := slices.Clone(m.nodes)
+					plan.MarkDroppedCopies(nodes)
+					m.replicas = PlanReplicas(nodes, m.shards, m.replicas, false)
+				}
+				for key, nodeID := range plan.DroppedCopies {
+					delete(m.getNode(nodeID).Serving, key)
 				}
 				for _, id := range plan.Granted {
 					m.getNode(id).Permitted = true
@@ -168,8 +171,8 @@ func TestInsufficientCopyGetsOneSuccessor(t *testing.T) {
 	}
 }
 
-// planSingleReplicaDrain has two shards of one replica. B holds the second, and a copy of the first. C is empty.
-func planSingleReplicaDrain(readCores float64) DrainPlan {
+// makeSingleReplicaDrain has two shards of one replica. B holds the second, and a copy of the first. C is empty.
+func makeSingleReplicaDrain(readCores float64) ([]Node, []Shard, Replicas) {
 	nodes, otherKey := parseNodes(CapabilityQuery, "Asd", "Bs", "C"), ShardKey{CollectionID: 2}
 	for index := range nodes {
 		nodes[index].CoreCount = 1
@@ -178,17 +181,28 @@ func planSingleReplicaDrain(readCores float64) DrainPlan {
 	shards := []Shard{
 		{Key: firstKey, ReplicaCount: 1, ReadCores: readCores}, {Key: otherKey, ReplicaCount: 1, ReadCores: readCores},
 	}
-	return PlanDrains(nodes, shards, Replicas{firstKey: {"A", "B"}, otherKey: {"B"}}, nil)
+	return nodes, shards, Replicas{firstKey: {"A", "B"}, otherKey: {"B"}}
 }
 
 func TestCopyOnANodeThatWouldBeSaturatedGetsASuccessor(t *testing.T) {
-	require.Equal(t, "C", planSingleReplicaDrain(0.6).Copies[firstKey])
+	nodes, shards, replicas := makeSingleReplicaDrain(0.6)
+	require.Equal(t, "C", PlanDrains(nodes, shards, replicas, nil).Copies[firstKey])
 }
 
-func TestKnownBugCopyThatSaturatesItsNodeIsNotMoved(t *testing.T) {
-	var violation error
-	if plan := planSingleReplicaDrain(0.75); len(plan.Granted)+len(plan.Copies) == 0 {
-		violation = errors.New("the permit waits beside an empty node: " + plan.Blockers["A"])
-	}
-	knownbug.ExpectFailure(t, "BUG-3304", violation)
+func TestCopyThatSaturatesItsNodeIsMovedUnlessItHasTheLastView(t *testing.T) {
+	nodes, shards, replicas := makeSingleReplicaDrain(0.75)
+	plan := PlanDrains(nodes, shards, replicas, nil)
+	require.Equal(t, map[ShardKey]string{firstKey: "C"}, plan.Copies)
+	replicas[firstKey] = append(replicas[firstKey], "C")
+	require.Empty(t, plan.DroppedCopies)
+	require.Empty(t, PlanDrains(nodes, shards, replicas, nil).DroppedCopies, "the successor loads")
+	nodes[2].Serving[firstKey] = true
+	nodes[1].Views = map[ShardKey]ViewSet{firstKey: {IDs: []uint64{1}, NeededCount: 1}}
+	require.Empty(t, PlanDrains(nodes, shards, replicas, nil).DroppedCopies)
+	nodes[1].Views = nil
+	plan = PlanDrains(nodes, shards, replicas, nil)
+	plan.MarkDroppedCopies(nodes)
+	replicas = PlanReplicas(nodes, shards, replicas, false)
+	require.Equal(t, []string{"A", "C"}, replicas[firstKey])
+	require.Equal(t, []string{"A"}, PlanDrains(nodes, shards, replicas, nil).Granted)
 }

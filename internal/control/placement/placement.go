@@ -99,6 +99,8 @@ type Node struct {
 	Host string
 	// Zone is the failure domain of the machine, or empty.
 	Zone string
+	// droppedCopies has the temporary replicas that a DrainPlan has moved to other nodes.
+	droppedCopies []ShardKey
 }
 
 // HasCapability reports whether the node's role includes capability.

@@ -111,7 +111,7 @@ func newReplicaPlanner(nodes []Node, shards []Shard, current Replicas) *replicaP
 		}
 		for _, nodeID := range current[shard.Key] {
 			if node := nodesByID[nodeID]; node != nil && node.Reads.Covers(&shard.Versions) &&
-				!slices.Contains(shard.holders, node) {
+				!slices.Contains(shard.holders, node) && !slices.Contains(node.droppedCopies, shard.Key) {
 				appendHolder(shard, node)
 			}
 		}
