@@ -110,6 +110,8 @@ func (k *testKubelet) reconcilePod(object gjson.Result) error {
 	name, uid := object.Get("metadata.name").Str, object.Get("metadata.uid").Str
 	path, pod := namespacePath+"/pods/"+name, k.pods[uid]
 	switch isDeleted := object.Get("metadata.deletionTimestamp").Exists(); {
+	case object.Get("spec.schedulingGates").Exists():
+		return nil
 	case !object.Get("spec.nodeName").Exists():
 		_, err := k.callServer(http.MethodPost, path+"/binding",
 			fmt.Sprintf(`{"metadata":{"name":%q},"target":{"kind":"Node","name":"host"}}`, name))

@@ -212,6 +212,8 @@ func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) 
 	run := []string{"upgrade", "run", "--kubernetes=shop", "--canary-duration=100ms", "--max-search-p99=0"}
 
 	k.applyChart(2)
+	require.Contains(t, k.runProgram("helm", "get", "manifest", "shop"), "name: shop-index",
+		"Helm 3 cannot roll back to a StatefulSet that exists and that the manifest lacks")
 	k.requireRollbackRefusal("is not older than pod")
 	items.runUnderLoad(func() error { return k.interruptAndRepeat("restart shop-query-", k.environment, run...) })
 	k.requireNodes(2, "stream")
@@ -245,6 +247,7 @@ func TestUpgradeRunAndRollbackThroughKubernetesContinueAfterAKill(t *testing.T) 
 	k.runProgram("helm", "rollback", "shop")
 	require.Contains(t, k.runProgram(filepath.Join(binDirectory, "seguectl"),
 		"upgrade", "rollback", "--kubernetes=shop", "--dir", k.Directory()), "restart shop-query-1")
+	require.NotContains(t, k.runProgram("kubectl", "get", "statefulsets"), "shop-index")
 	k.requireSecretsOutdatePods()
 }
 

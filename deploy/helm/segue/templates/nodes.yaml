@@ -106,3 +106,24 @@ spec:
   maxUnavailable: 1
   selector: {matchLabels: {{ toJson $selector }}}
 {{- end }}
+{{- /*
+Helm 3 refuses a rollback to an object that exists and that the current manifest lacks. So the manifest has the
+StatefulSet of the other generation's role until `seguectl upgrade run` has deleted it. A later rollback to this
+revision creates it again, and a pod of generation 1 would reopen an armed gate, so no new index pod is scheduled.
+*/}}
+{{- $retiredRole := eq $generation "1" | ternary "stream" "index" }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-%s" .Release.Name $retiredRole) }}
+{{- if not .metadata.deletionTimestamp }}
+{{- if eq $retiredRole "index" }}
+{{- $_ := set .spec.template.spec "schedulingGates" (list (dict "name" "segue.io/retired")) }}
+{{- end }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .metadata.name }}
+  labels: {{ omit .metadata.labels "app.kubernetes.io/managed-by" | toJson }}
+  annotations: {helm.sh/resource-policy: keep}
+spec: {{ toJson .spec }}
+{{- end }}
+{{- end }}
