@@ -269,7 +269,33 @@ func TestBackupOmitsOnlyACorruptRecordThatIsOptional(t *testing.T) {
 
 	c.storeObject(catalog.AccessKey, []byte("corrupt"))
 	_, err = c.createBackup(location, "b")
-	require.ErrorIs(t, err, format.ErrCorrupt)
+	require.ErrorIs(t, err, catalog.ErrDamaged)
+}
+
+func TestBackupTakesTheUsersFromTheShadowOfAMissingOrOutdatedRecord(t *testing.T) {
+	encodeUsers := func(revision uint64, names ...string) []byte {
+		record := &seguepb.AccessRecord{
+			Header: &seguepb.RecordHeader{Revision: revision}, Users: map[string]*seguepb.User{},
+		}
+		for _, name := range names {
+			record.Users[name] = &seguepb.User{PasswordHash: []byte(name)}
+		}
+		data, err := catalog.EncodeRecord(format.KindAccess, record)
+		require.NoError(t, err)
+		return data
+	}
+	for name, stored := range map[string][]byte{"missing": nil, "outdated": encodeUsers(2, "reader", "dropped")} {
+		c, location := newFakeCluster(t, "A", "products"), NewLocation("", objstore.NewMemory())
+		c.storeObject(catalog.ShadowsPrefix+catalog.AccessKey, encodeUsers(3, "reader"))
+		if stored != nil {
+			c.storeObject(catalog.AccessKey, stored)
+		}
+		_, err := c.createBackup(location, "a")
+		require.NoError(t, err, name)
+		image, err := location.readDescriptor(t.Context(), completePrefix, "a")
+		require.NoError(t, err)
+		require.Equal(t, encodeUsers(3, "reader"), image.Records[catalog.AccessKey], name)
+	}
 }
 
 func TestDefaultNameHasTheCluster(t *testing.T) {

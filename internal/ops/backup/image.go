@@ -21,7 +21,6 @@ const recordConcurrency = 32
 
 // copiedRecordKinds has the optional records that a backup keeps unchanged, by key.
 var copiedRecordKinds = map[string]format.Kind{
-	catalog.AccessKey:      format.KindAccess,
 	catalog.AutoIDKey:      format.KindCounter,
 	catalog.NameHistoryKey: format.KindNameHistory,
 }
@@ -80,6 +79,14 @@ func (s *snapshotSet) captureImage(ctx context.Context) (*descriptor, error) {
 
 // copyRecords omits a corrupt record that the nodes replace without a loss.
 func (s *snapshotSet) copyRecords(ctx context.Context, image *descriptor) error {
+	// The object alone can be missing or outdated until a proxy has restored it from its shadow.
+	users, _, err := catalog.New(s.bucket).ReadAccess(ctx, nil)
+	if err == nil && users.GetHeader().GetRevision() > 0 {
+		image.Records[catalog.AccessKey], err = catalog.EncodeRecord(format.KindAccess, users)
+	}
+	if err != nil {
+		return err
+	}
 	for key, kind := range copiedRecordKinds {
 		data, _, err := catalog.ReadAndDecode(ctx, s.bucket, key, func(data []byte) error {
 			_, err := catalog.DecodeRecord(kind, data)
@@ -88,7 +95,7 @@ func (s *snapshotSet) copyRecords(ctx context.Context, image *descriptor) error 
 		switch {
 		case err == nil:
 			image.Records[key] = data
-		case errors.Is(err, format.ErrCorrupt) && key != catalog.AccessKey:
+		case errors.Is(err, format.ErrCorrupt):
 			s.reportNotice("the backup omits the optional object %s: %v", key, err)
 		case !errors.Is(err, objstore.ErrNotFound):
 			return fmt.Errorf("%s: %w", key, err)

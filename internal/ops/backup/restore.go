@@ -129,7 +129,7 @@ func createRecord(ctx context.Context, bucket objstore.Store, key string, data [
 func checkRestoreTarget(ctx context.Context, bucket objstore.Store, image *descriptor) error {
 	prefixes := []string{catalog.ClusterKey, catalog.ShadowsPrefix, catalog.LogsPrefix, catalog.ChunkCopiesPrefix}
 	// The new cluster would adopt such an object if the backup lacks it.
-	optionalKeys := slices.AppendSeq([]string{catalog.CallHistoryKey}, maps.Keys(copiedRecordKinds))
+	optionalKeys := slices.AppendSeq([]string{catalog.CallHistoryKey, catalog.AccessKey}, maps.Keys(copiedRecordKinds))
 	directory, _, err := objstore.Read(ctx, bucket, catalog.DirectoryKey)
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err
