@@ -26,4 +26,7 @@ The tests are `TestShutdownServesNodeDeletesByKeyAndDefersThoseByFilter` and `Te
 **Long calls.** That rule dates from a drain of 8 s. [Since it lasts up to a minute](bug-822-drain-interrupts-slow-calls.md), any call starts while over 30 s remain, and the connection serves others beside it
 (`TestShutdownWithEnoughTimeServesLongCallsAndTheCallsBesideThem`). Long calls that always overlap now delay a restart by those 30 s. The run with Node was not repeated.
 
-**Remains.** In a drain's last 30 s, deletes by filter and catalog changes still wait (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`).
+**Deadlines.** A call whose own deadline precedes the drain's end always starts beside an earlier one, since the drain cannot interrupt it (`TestShutdownStartsEachCallWhoseDeadlinePrecedesItsEnd`).
+So the wait for a long call no longer uses up a whole timeout. Overlapping long calls with Node's default of 15 s can delay a restart by 15 s more. This was not run with Node.
+
+**Remains.** In a drain's last 30 s, deletes by filter and catalog changes with a later deadline or none still wait. Starting them could interrupt them, and a refusal before the GOAWAY returns to the same connection (`TestKnownBugShutdownWithIdleGoAwayDelaysLaterCalls`).

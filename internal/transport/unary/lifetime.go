@@ -17,7 +17,8 @@ const (
 	busyCallCount = 100
 	// maxFailedCallCount consecutive failures end drainAwaitingIdle. Fewer can be ordinary timeouts.
 	maxFailedCallCount = 8
-	// shortCallDuration is the time that a shutdown must have left to start a call with MethodTraits.IsShort.
+	// shortCallDuration is the time that a shutdown must have left to start a call with MethodTraits.IsShort,
+	// unless the call's own deadline is earlier.
 	shortCallDuration = 2 * time.Second
 	// longCallDuration is the same for any other call.
 	longCallDuration = 30 * time.Second
@@ -177,7 +178,7 @@ func (s *session) canServeShortCalls() bool {
 	}
 	for id := range s.calls {
 		if id <= s.lastAwaitedID {
-			return s.shutdownDeadline.IsZero() || time.Until(s.shutdownDeadline) > shortCallDuration
+			return true
 		}
 	}
 	return false
@@ -186,7 +187,15 @@ func (s *session) canServeShortCalls() bool {
 // openOrDeferStream starts no call that the shutdown's deadline is likely to interrupt.
 func (s *session) openOrDeferStream(frame *http2.MetaHeadersFrame) {
 	method := s.server.methods[findHeader(frame.Fields, ":path")]
-	if method != nil && method.traits.IsShort || s.tryAwaitLongCall(frame.StreamID) {
+	var deadline time.Time
+	if text := findHeader(frame.Fields, "grpc-timeout"); text != "" {
+		// openStream refuses a malformed one.
+		timeout, _ := parseTimeout(text)
+		deadline = time.Now().Add(timeout)
+	}
+	isShort := method != nil && method.traits.IsShort
+	if isShort && (s.shutdownDeadline.IsZero() || s.hasTimeFor(shortCallDuration, deadline)) ||
+		s.tryAwaitLongCall(frame.StreamID, deadline) {
 		s.lastStreamID = frame.StreamID
 		s.openStream(frame)
 		return
@@ -194,10 +203,16 @@ func (s *session) openOrDeferStream(frame *http2.MetaHeadersFrame) {
 	s.deferStream(frame.StreamID)
 }
 
-// tryAwaitLongCall treats a call as if it had preceded the shutdown, if longCallDuration remains. Later calls are then
+// hasTimeFor reports whether the shutdown has expectedDuration left, or outlasts a call's deadline, which may be zero.
+func (s *session) hasTimeFor(expectedDuration time.Duration, deadline time.Time) bool {
+	return time.Until(s.shutdownDeadline) > expectedDuration ||
+		!deadline.IsZero() && deadline.Before(s.shutdownDeadline)
+}
+
+// tryAwaitLongCall treats a call as if it had preceded the shutdown, if that has time for it. Later calls are then
 // served beside it.
-func (s *session) tryAwaitLongCall(streamID uint32) bool {
-	if time.Until(s.shutdownDeadline) <= longCallDuration || !s.canServeShortCalls() {
+func (s *session) tryAwaitLongCall(streamID uint32, deadline time.Time) bool {
+	if !s.hasTimeFor(longCallDuration, deadline) || !s.canServeShortCalls() {
 		return false
 	}
 	s.lastAwaitedID = max(s.lastAwaitedID, streamID)
@@ -220,7 +235,8 @@ func DeferLongCall(ctx context.Context) (isDeferred bool) {
 	s := call.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isDeferred = s.drain == drainDeferringGoAway && call.id > s.lastAwaitedID && !s.tryAwaitLongCall(call.id)
+	isDeferred = s.drain == drainDeferringGoAway && call.id > s.lastAwaitedID &&
+		!s.tryAwaitLongCall(call.id, call.deadline)
 	if isDeferred && !call.isClosed {
 		s.deferStream(call.id)
 		call.abortCall()
