@@ -1,14 +1,26 @@
-# BUG-3020: a bucket outage just after a log's handover stops its reads
+# BUG-3020: a bucket outage just after a log's handover stopped its reads
 
 **Finder.** An independent tester (a model) of the core.
 
 **Symptom.** The outage began at the successor's second or third PUT. Every search of that log failed until it ended.
 
-**Cause.** By reading, `term.run` ends the predecessor's lease before the successor has a confirmed ownership key and its entry in `~log-owners`. Both need the bucket, so neither node can state a read index.
+**Cause.** `term.run` ended the predecessor's lease before the successor had a confirmed ownership key and its entry in `~log-owners`. Both need the bucket, so neither node could state a read index.
 
-**State.** Open; no fix was tried. Writing the key earlier also ends the predecessor's renewals, so the successor needs a confirmation without a later probe, such as a compare-and-swap from the predecessor's confirmed value.
+**Fix.** The successor gets both before it states the end or stops its predecessor. The rules for acknowledgements are unchanged.
 
-A later reading found that this is not enough. The successor may renew through etcd only once `~log-owners` lists it, and that record has one process per log. Replacing the predecessor early would let a new etcd take over while the predecessor still renews.
-A fix therefore needs both a second entry, which the claimants of earlier releases would not wait for, and that compare-and-swap, before `FinishHandover`. It would also add about three round trips to the write stall of every handover. It was not built.
+1. It takes the key's value from before its fence as confirmed, since the fence's validation is a later probe.
+2. Its own write of the key returns the replaced value. If that was confirmed, no other owner has written in between, and the new value is confirmed too.
+3. It adds a second entry to the list, under the log's number with bit 31 set. It reads the list beside its fence, and swaps it after the fence, so an earlier owner that removes the entry fails its ownership check.
+   It never replaces another process's second entry. The next owner's usual entry removes it.
 
-**Test.** `bucket_outage_after_log_handover_stops_reads.py`, an expected failure.
+If the second entry fails, or takes over 500 ms, the successor proceeds once a probe shows that the bucket works. In an outage it waits, and the predecessor states the end.
+
+**Wrong guesses.** An earlier reading found that claimants of earlier releases would not wait for a second entry, and that it would add three round trips. They wait for every entry of the map, whatever its number, and the swap fits beside the validation.
+Replacing the predecessor's entry early stays wrong: a new etcd could take over while it still renews.
+
+**Tests.** `TestBucketOutageAtAnyStepOfAHandoverStopsNoRead` begins the outage at each of 16 round trips. `TestInheritedKeyRenewsNoLeaseAfterAnotherOwnerHasChangedIt` and `TestNextLogOwnerIsListedBesideItsPredecessorUntilAnOwnerReplacesBoth` check the rules.
+`bucket_outage_after_log_handover_stops_reads.py` passes with both of its triggers.
+
+**Cost.** Three GETs and one PUT per handover. On simulated time, they add nothing to its write stall. Logs that move together retry their swaps of the one list, for at most 500 ms and a probe.
+
+**Remains.** The window stays open after a crash, where no predecessor answers anyway, and in a handover whose second entry has failed.

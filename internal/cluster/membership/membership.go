@@ -108,6 +108,16 @@ func (c *Client) PutValue(ctx context.Context, name string, value []byte) error 
 	return err
 }
 
+// SwapValue is PutValue that returns the value which it has replaced, or nil.
+func (c *Client) SwapValue(ctx context.Context, name string, value []byte) (previous []byte, err error) {
+	operation := clientv3.OpPut(valuesPrefix+name, string(value), clientv3.WithPrevKV())
+	response, err := c.runOperation(ctx, c.getExpectedID(), operation)
+	if replaced := response.GetResponsePut().GetPrevKv(); replaced != nil {
+		previous = replaced.Value
+	}
+	return previous, err
+}
+
 // PutValueIfAbsent stores a value unless one exists, and returns the stored value. It accepts any etcd.
 func (c *Client) PutValueIfAbsent(ctx context.Context, name string, value []byte) ([]byte, error) {
 	stored, _, err := c.putIfAbsent(ctx, "", valuesPrefix+name, value, clientv3.NoLease)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/cluster/gate"
@@ -17,7 +18,13 @@ import (
 // exitWithdrawalTimeout bounds the withdrawal of a drained process.
 const exitWithdrawalTimeout = 2 * time.Second
 
-var errEtcdClaimed = errors.New("another etcd has claimed the bucket")
+// successorEntryBit marks the entry of a log's next owner during a handover. Every release waits for all entries.
+const successorEntryBit = 1 << 31
+
+var (
+	errEtcdClaimed    = errors.New("another etcd has claimed the bucket")
+	errOtherSuccessor = errors.New("another process is listed as the log's next owner")
+)
 
 // LogOwnerRegistry lists in the bucket the processes that may renew a log's lease through etcd. A successor ends those
 // renewals only in its own etcd, so a new etcd takes over only while the list is empty.
@@ -36,15 +43,36 @@ type LogOwnerRegistry struct {
 func (r *LogOwnerRegistry) RecordOwner(
 	ctx context.Context, log uint32, checkOwnership func(context.Context) error,
 ) (isRecorded func() bool, err error) {
+	return r.addEntry(ctx, func(owners map[uint32]*seguepb.LogOwner) error {
+		owners[log] = r.self
+		delete(owners, log|successorEntryBit)
+		return checkOwnership(ctx)
+	})
+}
+
+// RecordSuccessor implements wal.OwnerRegistry.
+func (r *LogOwnerRegistry) RecordSuccessor(
+	ctx context.Context, log uint32, waitForFence func(context.Context) error,
+) (isRecorded func() bool, err error) {
+	return r.addEntry(ctx, func(owners map[uint32]*seguepb.LogOwner) error {
+		// That process may still renew a lease.
+		if listed := owners[log|successorEntryBit]; listed != nil && !proto.Equal(listed, r.self) {
+			return errOtherSuccessor
+		}
+		owners[log|successorEntryBit] = r.self
+		return waitForFence(ctx)
+	})
+}
+
+// addEntry writes an equal entry too, so that a withdrawal that has read it before fails its swap.
+func (r *LogOwnerRegistry) addEntry(
+	ctx context.Context, mutate func(map[uint32]*seguepb.LogOwner) error,
+) (isRecorded func() bool, err error) {
 	if catalog.HasOpenEtcdClaim(r.keeper.GetCluster()) {
 		return nil, errEtcdClaimed
 	}
 	withdrawalCount, etcdID := r.withdrawalCount.Load(), r.keeper.GetCluster().GetEtcdId()
-	_, err = r.catalog.UpdateLogOwners(ctx, func(owners map[uint32]*seguepb.LogOwner) error {
-		// An equal entry is written too, so that a withdrawal that has read it before fails its swap.
-		owners[log] = r.self
-		return checkOwnership(ctx)
-	})
+	_, err = r.catalog.UpdateLogOwners(ctx, mutate)
 	if err == nil {
 		// These run together, because only the bucket renews the lease until both have ended.
 		var group errgroup.Group

@@ -80,9 +80,10 @@ func (k *ownershipKeys) GetValue(_ context.Context, name string) ([]byte, error)
 	return data, nil
 }
 
-func (k *ownershipKeys) PutValue(_ context.Context, name string, value []byte) error {
-	k.values.Store(name, value)
-	return nil
+func (k *ownershipKeys) SwapValue(_ context.Context, name string, value []byte) ([]byte, error) {
+	replaced, _ := k.values.Swap(name, value)
+	previous, _ := replaced.([]byte)
+	return previous, nil
 }
 
 // LogFixture is a real owner of logs 0 and 1. A row's value is its only vector component, and 0 means no row.

@@ -35,9 +35,10 @@ func (k *memoryKeys) GetValue(_ context.Context, name string) ([]byte, error) {
 	return data, nil
 }
 
-func (k *memoryKeys) PutValue(_ context.Context, name string, value []byte) error {
-	k.values.Store(name, value)
-	return nil
+func (k *memoryKeys) SwapValue(_ context.Context, name string, value []byte) ([]byte, error) {
+	replaced, _ := k.values.Swap(name, value)
+	previous, _ := replaced.([]byte)
+	return previous, nil
 }
 
 type testNode struct {

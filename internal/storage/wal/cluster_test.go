@@ -318,18 +318,18 @@ func (o *testOwner) GetValue(_ context.Context, name string) ([]byte, error) {
 	return o.cluster.keys[name], nil
 }
 
-func (o *testOwner) PutValue(_ context.Context, name string, value []byte) error {
+func (o *testOwner) SwapValue(_ context.Context, name string, value []byte) ([]byte, error) {
 	if o.etcdDown.Load() {
-		return errInjected
+		return nil, errInjected
 	}
-	o.cluster.setKey(name, value)
-	return nil
+	return o.cluster.setKey(name, value), nil
 }
 
-func (c *testCluster) setKey(name string, value []byte) {
+func (c *testCluster) setKey(name string, value []byte) (previous []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.keys[name] = value
+	previous, c.keys[name] = c.keys[name], value
+	return previous
 }
 
 func (o *testOwner) isActive() bool {

@@ -167,6 +167,8 @@ type predecessor struct {
 	end uint64
 	// handoverTerm is 0 unless the predecessor waits for FinishHandover.
 	handoverTerm uint64
+	// keyValue is that of the ownership key before the fence, or nil.
+	keyValue []byte
 }
 
 // waitForPredecessor gives the previous owner time to offer a handover, or to release the log.
@@ -178,8 +180,9 @@ func (t *term) waitForPredecessor() predecessor {
 	defer cancel()
 	// The key is more exact than the previous assignment, whose owner may never have become active.
 	address := t.owned.previousAddress
-	if value, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log)); err == nil {
-		address = parseKeyAddress(value)
+	keyValue, err := t.config.Keys.GetValue(ctx, formatKeyName(t.bucket.log))
+	if err == nil {
+		address = parseKeyAddress(keyValue)
 	}
 	if address == "" || address == t.config.Address {
 		return predecessor{}
@@ -195,7 +198,7 @@ func (t *term) waitForPredecessor() predecessor {
 		response, _ := client.WaitForRelease(callContext, request)
 		cancelCall()
 		if !response.GetReleasing() {
-			return predecessor{client, response.GetEndSequence(), response.GetHandoverTerm()}
+			return predecessor{client, response.GetEndSequence(), response.GetHandoverTerm(), keyValue}
 		}
 	}
 }

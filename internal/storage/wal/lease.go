@@ -50,8 +50,15 @@ func (t *term) writeKey(ctx context.Context) (keyWrite, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyWriteTimeout)
 	defer cancel()
 	value := []byte(rand.Text() + " " + t.config.Address)
-	if err := t.config.Keys.PutValue(ctx, formatKeyName(t.bucket.log), value); err != nil {
+	previous, err := t.config.Keys.SwapValue(ctx, formatKeyName(t.bucket.log), value)
+	if err != nil {
 		return keyWrite{}, err
+	}
+	if t.isConfirmedKey(previous) {
+		// No successor has changed the key, so value needs no probe of the bucket.
+		t.mutex.Lock()
+		t.confirmedKey = value
+		t.mutex.Unlock()
 	}
 	return keyWrite{value, time.Now()}, nil
 }

@@ -19,6 +19,11 @@ type OwnerRegistry interface {
 	RecordOwner(
 		ctx context.Context, log uint32, checkOwnership func(context.Context) error,
 	) (isRecorded func() bool, err error)
+	// RecordSuccessor lists this process beside the log's owner, until the next RecordOwner. waitForFence runs between
+	// the read and the swap, so the checkOwnership of an earlier owner that has read the entry fails.
+	RecordSuccessor(
+		ctx context.Context, log uint32, waitForFence func(context.Context) error,
+	) (isRecorded func() bool, err error)
 }
 
 func (t *term) isOwnerRecorded() bool {
@@ -32,14 +37,17 @@ func (t *term) keepOwnerRecorded() {
 	case <-t.keyWritten:
 	case <-t.ctx.Done():
 	}
+	// An earlier record is that of a successor.
+	hasReplacedOwner := t.config.Owners == nil
 	for delay := time.Duration(0); syncutil.Sleep(t.ctx, delay); delay = ownerCheckInterval {
-		if t.isOwnerRecorded() {
+		if hasReplacedOwner && t.isOwnerRecorded() {
 			continue
 		}
 		if isRecorded, err := t.config.Owners.RecordOwner(t.ctx, t.bucket.log, t.probeBucket); err != nil {
 			t.logger.Debug("could not record the log's owner", "error", err)
 		} else {
 			t.ownerRecord.Store(&isRecorded)
+			hasReplacedOwner = true
 		}
 	}
 }

@@ -25,6 +25,12 @@ func (r *testRegistry) RecordOwner(
 	return func() bool { return !r.isClaimed.Load() }, checkOwnership(ctx)
 }
 
+func (r *testRegistry) RecordSuccessor(
+	ctx context.Context, log uint32, waitForFence func(context.Context) error,
+) (func() bool, error) {
+	return r.RecordOwner(ctx, log, waitForFence)
+}
+
 func (c *testCluster) addRegisteredOwner(name string) (*testOwner, *testRegistry) {
 	owner, registry := c.addOwner(name, Limits{}), &testRegistry{}
 	owner.config.Owners = registry
@@ -69,11 +75,11 @@ type replacedEtcd struct{ isReplacementKnown func() bool }
 
 func (replacedEtcd) GetValue(context.Context, string) ([]byte, error) { return []byte("value"), nil }
 
-func (e replacedEtcd) PutValue(context.Context, string, []byte) error {
+func (e replacedEtcd) SwapValue(context.Context, string, []byte) ([]byte, error) {
 	if e.isReplacementKnown() {
-		return errInjected
+		return nil, errInjected
 	}
-	return nil
+	return []byte("value"), nil
 }
 
 // A node that was paused with an assignment must not take a write to the previous etcd for the end of the owner's lease.
