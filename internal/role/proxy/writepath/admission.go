@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/segue-db/segue/internal/base/syncutil"
 )
 
 const (
@@ -20,8 +18,10 @@ var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after
 
 // writeAdmission admits or refuses each write at once (journal/bugs/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
-	inFlight syncutil.Limiter
-	queue    writeQueue
+	// inFlightBytes exceeds maxBytes by less than one write.
+	inFlightBytes atomic.Int64
+	maxBytes      int64
+	queue         writeQueue
 	// creationTime is the origin of the times in queue.
 	creationTime time.Time
 	// queuedBytes is the size of the writes in queue.
@@ -34,7 +34,7 @@ type writeAdmission struct {
 
 func newWriteAdmission(maxBytes int) *writeAdmission {
 	return &writeAdmission{
-		inFlight: syncutil.Limiter{Capacity: int64(maxBytes)}, creationTime: time.Now(), bypassBytes: map[uint64]int{},
+		maxBytes: int64(maxBytes), creationTime: time.Now(), bypassBytes: map[uint64]int{},
 	}
 }
 
@@ -58,11 +58,12 @@ func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func
 
 // runUnqueued is runWrite with only the limit of memory. The write's duration does not count as a sign of overload.
 func (a *writeAdmission) runUnqueued(byteCount int, write func() error) error {
-	if !a.inFlight.TryAcquire(byteCount) {
+	// The write's own size is no condition, or a steady load of small ones would refuse a large one for ever.
+	defer a.inFlightBytes.Add(-int64(byteCount))
+	if earlierBytes := a.inFlightBytes.Add(int64(byteCount)) - int64(byteCount); earlierBytes >= a.maxBytes {
 		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
-			errWriteOverload, a.inFlight.Capacity)
+			errWriteOverload, a.maxBytes)
 	}
-	defer a.inFlight.Release(byteCount)
 	return write()
 }
 

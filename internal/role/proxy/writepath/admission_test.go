@@ -168,7 +168,7 @@ func (o writeOverload) measureSmallWrites(
 	require.NoError(t, err)
 	require.Greater(t, float64(log.byteCount), 0.9*duration.Seconds()*float64(log.bytesPerSecond))
 	for _, proxy := range proxies {
-		require.Zero(t, proxy.inFlight.GetUsed()+proxy.queuedBytes.Load())
+		require.Zero(t, proxy.inFlightBytes.Load()+proxy.queuedBytes.Load())
 		require.Empty(t, proxy.bypassBytes)
 	}
 	return durations

@@ -195,10 +195,10 @@ func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing
 func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {
 	logs := &memoryLogs{}
 	w := newTestWriter(logs, 1)
-	require.True(t, w.admission.inFlight.TryAcquire(w.config.MaxWriteBytes))
+	w.admission.inFlightBytes.Add(int64(w.config.MaxWriteBytes))
 	assert.ErrorIs(t, writeMutation(t, w, writetest.MakeCollection(1)), milvusapi.ErrUnavailable)
 	assert.Empty(t, logs.records[0])
-	w.admission.inFlight.Release(w.config.MaxWriteBytes)
+	w.admission.inFlightBytes.Add(-int64(w.config.MaxWriteBytes))
 	assert.NoError(t, writeMutation(t, w, writetest.MakeCollection(1)))
 }
 
