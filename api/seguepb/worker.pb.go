@@ -401,8 +401,10 @@ type FlushTask struct {
 	EndSequence uint64                 `protobuf:"varint,1,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// The run omits each row that an input segment has. A repair sets it, and workers up to 0.6.0 refuse it.
 	OmitsStoredRows bool `protobuf:"varint,2,opt,name=omits_stored_rows,json=omitsStoredRows,proto3" json:"omits_stored_rows,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The worker may end at an earlier chunk if it lacks the memory for all records. It needs the feature partial_flushes.
+	MayEndEarly   bool `protobuf:"varint,3,opt,name=may_end_early,json=mayEndEarly,proto3" json:"may_end_early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlushTask) Reset() {
@@ -445,6 +447,13 @@ func (x *FlushTask) GetEndSequence() uint64 {
 func (x *FlushTask) GetOmitsStoredRows() bool {
 	if x != nil {
 		return x.OmitsStoredRows
+	}
+	return false
+}
+
+func (x *FlushTask) GetMayEndEarly() bool {
+	if x != nil {
+		return x.MayEndEarly
 	}
 	return false
 }
@@ -699,8 +708,10 @@ type TaskResult struct {
 	DroppedRowCount uint64               `protobuf:"varint,6,opt,name=dropped_row_count,json=droppedRowCount,proto3" json:"dropped_row_count,omitempty"`
 	Comparison      *RehearsalComparison `protobuf:"bytes,30,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	Durations       *TaskDurations       `protobuf:"bytes,7,opt,name=durations,proto3" json:"durations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The end sequence of a flush that has ended early, or 0.
+	EarlyEndSequence uint64 `protobuf:"varint,8,opt,name=early_end_sequence,json=earlyEndSequence,proto3" json:"early_end_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -787,6 +798,13 @@ func (x *TaskResult) GetDurations() *TaskDurations {
 		return x.Durations
 	}
 	return nil
+}
+
+func (x *TaskResult) GetEarlyEndSequence() uint64 {
+	if x != nil {
+		return x.EarlyEndSequence
+	}
+	return 0
 }
 
 // TaskDurations has the wall time during which a task had at least one operation of each kind in progress.
@@ -907,10 +925,11 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\vdifferences\x18\x04 \x03(\tR\vdifferences\x12&\n" +
 	"\x0fexact_hit_count\x18\x05 \x01(\x04R\rexactHitCount\x12\"\n" +
 	"\rold_hit_count\x18\x06 \x01(\x04R\voldHitCount\x12\"\n" +
-	"\rnew_hit_count\x18\a \x01(\x04R\vnewHitCount\"Z\n" +
+	"\rnew_hit_count\x18\a \x01(\x04R\vnewHitCount\"~\n" +
 	"\tFlushTask\x12!\n" +
 	"\fend_sequence\x18\x01 \x01(\x04R\vendSequence\x12*\n" +
-	"\x11omits_stored_rows\x18\x02 \x01(\bR\x0fomitsStoredRows\"6\n" +
+	"\x11omits_stored_rows\x18\x02 \x01(\bR\x0fomitsStoredRows\x12\"\n" +
+	"\rmay_end_early\x18\x03 \x01(\bR\vmayEndEarly\"6\n" +
 	"\vRewriteTask\x12'\n" +
 	"\x0fpartition_depth\x18\x01 \x01(\rR\x0epartitionDepth\"0\n" +
 	"\x13MergeTombstonesTask\x12\x19\n" +
@@ -922,7 +941,7 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"codebookId\x120\n" +
 	"\x14collection_row_count\x18\x03 \x01(\x04R\x12collectionRowCount\"6\n" +
 	"\bCopyTask\x12*\n" +
-	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\"\x9f\x03\n" +
+	"\x05files\x18\x01 \x03(\v2\x14.segue.FileReferenceR\x05files\"\xcd\x03\n" +
 	"\n" +
 	"TaskResult\x12*\n" +
 	"\bsegments\x18\x01 \x03(\v2\x0e.segue.SegmentR\bsegments\x12=\n" +
@@ -934,7 +953,8 @@ const file_seguepb_worker_proto_rawDesc = "" +
 	"\n" +
 	"comparison\x18\x1e \x01(\v2\x1a.segue.RehearsalComparisonR\n" +
 	"comparison\x122\n" +
-	"\tdurations\x18\a \x01(\v2\x14.segue.TaskDurationsR\tdurations\"\xb8\x01\n" +
+	"\tdurations\x18\a \x01(\v2\x14.segue.TaskDurationsR\tdurations\x12,\n" +
+	"\x12early_end_sequence\x18\b \x01(\x04R\x10earlyEndSequence\"\xb8\x01\n" +
 	"\rTaskDurations\x12\x1f\n" +
 	"\vdownload_us\x18\x01 \x01(\x04R\n" +
 	"downloadUs\x12$\n" +

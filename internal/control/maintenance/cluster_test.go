@@ -123,6 +123,8 @@ type testCluster struct {
 	etcdValues sync.Map
 	// editReport, if set, changes each report of the logs and the replicas.
 	editReport func(*catalog.Mirror, *seguepb.NodeReport)
+	// maxFlushChunkCount, unless it is 0, ends a simulated flush early if its task permits that.
+	maxFlushChunkCount uint64
 	// realWorker, if set, runs the tasks instead of the simulation.
 	realWorker seguepb.WorkerServer
 	// interceptTask runs after a task has written its outputs.

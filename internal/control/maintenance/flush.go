@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/jobs"
+	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -228,10 +229,13 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 	}
 	running := &runningFlush{fromSequence, endSequence, shard.countUnassignedBytes(), make(chan struct{})}
 	shard.flush.running = append(shard.flush.running, running)
+	flush := &seguepb.FlushTask{
+		EndSequence: endSequence, MayEndEarly: feature.Set(worker.GetFeatures()).Contains(feature.PartialFlushes),
+	}
 	task := &seguepb.Task{
 		Inputs:             &seguepb.ShardContents{FlushSequence: fromSequence},
 		TargetSegmentBytes: m.config.SegmentBytes,
-		Operation:          &seguepb.Task_Flush{Flush: &seguepb.FlushTask{EndSequence: endSequence}},
+		Operation:          &seguepb.Task_Flush{Flush: flush},
 	}
 	var flushedSegments []*seguepb.Segment
 	startTime := time.Now()
@@ -247,7 +251,9 @@ func (m *Manager) startFlushLocked(shard *shardState, worker *seguepb.NodeRegist
 		flushedSegments = result.GetSegments()
 		return m.runner.CommitResult(ctx, task, result, func(manifest *seguepb.Manifest) error {
 			manifest.FlushUnixMs = startTime.UnixMilli()
-			return compaction.CommitFlush(manifest, fromSequence, endSequence, result, task.GetAttemptId())
+			// After an early end, the following flushes of the pipeline fail, and are planned again.
+			flushedEnd := cmp.Or(result.GetEarlyEndSequence(), endSequence)
+			return compaction.CommitFlush(manifest, fromSequence, flushedEnd, result, task.GetAttemptId())
 		})
 	}, func(err error) {
 		shard.flush.running = slices.DeleteFunc(

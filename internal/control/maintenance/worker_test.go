@@ -193,14 +193,14 @@ func (c *testCluster) runTask(ctx context.Context, task *seguepb.Task, result *s
 	}
 	switch {
 	case task.GetFlush() != nil:
-		rows, tombstones = c.readLog(
-			task.GetCollection().GetId(),
-			task.GetShard(),
-			task.GetInputs().GetFlushSequence(),
-			task.GetFlush().GetEndSequence(),
-		)
-		writer.writeRun(rows, tombstones, task.GetFlush().GetEndSequence())
-		writer.writeTombstones(tombstones, task.GetFlush().GetEndSequence())
+		from, end := task.GetInputs().GetFlushSequence(), task.GetFlush().GetEndSequence()
+		if c.maxFlushChunkCount != 0 && task.GetFlush().GetMayEndEarly() && from+c.maxFlushChunkCount < end {
+			end = from + c.maxFlushChunkCount
+			result.EarlyEndSequence = end
+		}
+		rows, tombstones = c.readLog(task.GetCollection().GetId(), task.GetShard(), from, end)
+		writer.writeRun(rows, tombstones, end)
+		writer.writeTombstones(tombstones, end)
 	case task.GetRewrite() != nil:
 		writer.writeRun(rows, tombstones, task.GetInputs().GetFlushSequence())
 	case task.GetMergeTombstones() != nil:

@@ -60,6 +60,8 @@ const (
 	ConfirmedViews
 	// ReadShift is a proxy's handling of NodeDirective.shifted_addresses.
 	ReadShift
+	// PartialFlushes is the field FlushTask.may_end_early.
+	PartialFlushes
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -102,6 +104,7 @@ var definitions = []struct {
 	{PackedProbes, "packed_probes", 0},
 	{ConfirmedViews, "confirmed_views", 0},
 	{ReadShift, "read_shift", 0},
+	{PartialFlushes, "partial_flushes", 0},
 }
 
 // GetSupported returns the features of this binary.

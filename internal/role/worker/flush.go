@@ -1,8 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -23,6 +26,8 @@ import (
 // logPartBytes is the volume of records that one job decodes into one rowSource.
 const logPartBytes = 4 << 20
 
+var errFlushLimit = errors.New("the flush has reached its memory limit")
+
 // logPart is the decoded form of consecutive records, without the rows outside the shard.
 type logPart struct {
 	// rows has the inserted and upserted rows, in the columns of segment.NewBatch.
@@ -42,10 +47,11 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 			start,
 		)
 	}
-	groups, err := a.readLogEntries(ctx, endSequence)
+	groups, earlyEndSequence, err := a.readLogEntries(ctx, endSequence)
 	if err != nil || len(groups) == 0 {
 		return &seguepb.TaskResult{}, err
 	}
+	endSequence = cmp.Or(earlyEndSequence, endSequence)
 	fields, err := a.loadIndexedFields(ctx)
 	if err != nil {
 		return nil, err
@@ -100,7 +106,7 @@ func (a *attempt) flushLog(ctx context.Context) (*seguepb.TaskResult, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	result.TombstoneFiles = tombstoneFiles
+	result.TombstoneFiles, result.EarlyEndSequence = tombstoneFiles, earlyEndSequence
 	return result, nil
 }
 
@@ -132,9 +138,16 @@ func (a *attempt) listStoredPositions(ctx context.Context) (map[schema.Position]
 	return stored, err
 }
 
-// readLogEntries returns the shard's records below endSequence, in groups of about logPartBytes.
-func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (groups [][]wal.Entry, err error) {
-	shard, groupBytes := a.task.GetShard(), logPartBytes
+// readLogEntries returns the shard's records below endSequence, in groups of about logPartBytes. If the task may end
+// early, it stops after the chunk with which they reach the memory limit, and returns the sequence of the next record.
+func (a *attempt) readLogEntries(
+	ctx context.Context, endSequence uint64,
+) (groups [][]wal.Entry, earlyEndSequence uint64, err error) {
+	shard, groupBytes, totalBytes, limitBytes := a.task.GetShard(), logPartBytes, 0, math.MaxInt
+	if a.task.GetFlush().GetMayEndEarly() {
+		limitBytes = int(a.flushMemory.getLimitBytes())
+	}
+	var lastSequence uint64
 	selector := wal.Selector{Log: shard.GetLog(), CollectionID: a.task.GetCollection().GetId(), Range: shard.GetRange()}
 	err = a.log.ReadRange(
 		ctx,
@@ -143,6 +156,11 @@ func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (group
 		endSequence,
 		func(batch wal.Batch) error {
 			for _, entry := range batch.Entries {
+				if sequence := entry.Position.Sequence(); totalBytes >= limitBytes && sequence > lastSequence {
+					earlyEndSequence = sequence
+					return errFlushLimit
+				}
+				lastSequence, totalBytes = entry.Position.Sequence(), totalBytes+len(entry.Data)
 				if groupBytes >= logPartBytes {
 					groups, groupBytes = append(groups, nil), 0
 				}
@@ -152,7 +170,10 @@ func (a *attempt) readLogEntries(ctx context.Context, endSequence uint64) (group
 			return nil
 		},
 	)
-	return groups, err
+	if errors.Is(err, errFlushLimit) {
+		err = nil
+	}
+	return groups, earlyEndSequence, err
 }
 
 // decodeEntries starts a part at each record that lacks more fields than the preceding one. So the paddings are at the
@@ -203,15 +224,20 @@ func countPaddings(rows column.Batch) (paddingCount int) {
 func (a *attempt) buildLogPart(entries []wal.Entry, mutations []record.Mutation) logPart {
 	part, putCount := logPart{rows: segment.NewBatch(a.schema)}, 0
 	part.tombstones.Keys = *part.rows.Keys()
+	valueBytes := make([]int, len(part.rows))
 	for _, mutation := range mutations {
-		if mutation.Operation != record.Delete {
-			putCount += mutation.Rows.Len()
+		if mutation.Operation == record.Delete {
+			continue
+		}
+		putCount += mutation.Rows.Len()
+		for index := range mutation.Rows {
+			valueBytes[index] += len(mutation.Rows[index].Data)
 		}
 	}
 	originalFieldCount := schema.CountOriginalFields(a.schema)
 	for index := range part.rows {
 		if index < originalFieldCount || index == len(part.rows)-1 {
-			part.rows[index].Data = make([]byte, 0, putCount*part.rows[index].Width)
+			part.rows[index].Data = make([]byte, 0, max(putCount*part.rows[index].Width, valueBytes[index]))
 		}
 	}
 	for index, mutation := range mutations {
