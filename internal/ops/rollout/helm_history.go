@@ -22,6 +22,13 @@ type helmRevision struct {
 
 // podSettings is the part of a pod template that the API server stores as the chart has written it.
 type podSettings struct {
+	Metadata struct {
+		// Annotations are digests of the rest. A chart before 0.8.0 has no Settings.
+		Annotations struct {
+			Secrets  string `json:"segue.io/secrets" yaml:"segue.io/secrets"`
+			Settings string `json:"segue.io/settings" yaml:"segue.io/settings"`
+		}
+	}
 	Spec struct {
 		Containers []struct {
 			Image string
@@ -76,24 +83,28 @@ func findHistoryProblem(history []helmRevision) string {
 	return ""
 }
 
-// readRevertedTemplates returns, by role, each pod template of the latest upgrade that the release no longer has. A
-// rollback of a repeated upgrade reverts none. history must have no problem.
+// readRevertedTemplates returns, by role, the other pod templates of each upgrade after the one to which the release has
+// returned. A rollback of a repeated upgrade reverts none. history must have no problem.
 func (p *KubernetesPlatform) readRevertedTemplates(
 	ctx context.Context, history []helmRevision,
-) (map[string]podSettings, error) {
-	origins := listOrigins(history)
-	upgraded, err := p.readHelmTemplates(ctx, history[slices.Index(origins, slices.Max(origins))].Revision)
-	if err != nil {
-		return nil, err
-	}
+) (map[string][]podSettings, error) {
 	current, err := p.readHelmTemplates(ctx, history[len(history)-1].Revision)
 	if err != nil {
 		return nil, err
 	}
-	reverted := map[string]podSettings{}
-	for role, template := range upgraded {
-		if !reflect.DeepEqual(template, current[role]) {
-			reverted[role] = template.settings
+	origins, reverted := listOrigins(history), map[string][]podSettings{}
+	for index, origin := range origins {
+		if origin <= origins[len(origins)-1] || slices.Index(origins, origin) < index {
+			continue
+		}
+		upgraded, err := p.readHelmTemplates(ctx, history[index].Revision)
+		if err != nil {
+			return nil, err
+		}
+		for role, template := range upgraded {
+			if !reflect.DeepEqual(template, current[role]) {
+				reverted[role] = append(reverted[role], template.settings)
+			}
 		}
 	}
 	return reverted, nil

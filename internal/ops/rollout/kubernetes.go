@@ -62,15 +62,12 @@ type KubernetesPlatform struct {
 // kubernetesObject has the fields of a StatefulSet, a pod or a ControllerRevision that a rollout reads.
 type kubernetesObject struct {
 	Kind string
-	// Revision orders the ControllerRevisions of a StatefulSet by their last use as its template.
-	Revision int
 	// Data is the template of a ControllerRevision.
 	Data struct {
 		Spec struct{ Template podSettings }
 	}
 	Metadata struct {
 		Name, Namespace, UID, DeletionTimestamp string
-		CreationTimestamp                       time.Time
 		Generation                              int64
 		Labels                                  map[string]string
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/segue-db/segue/internal/ops/admin"
 )
@@ -15,6 +14,35 @@ import (
 // checkTemplatesRolledBack returns admin.ErrRefused unless the pod templates are those of an earlier release. Rollback
 // has no canary, so it would otherwise put the release that it is to remove on every node.
 func (p *KubernetesPlatform) checkTemplatesRolledBack(ctx context.Context) error {
+	problem := p.findRollbackProblem(nil, nil)
+	if problem == "" && p.hasLaterGeneration() {
+		return nil
+	}
+	// Within a generation, an upgrade to earlier values looks like a rollback to Kubernetes.
+	history, err := p.readHelmHistory(ctx)
+	if err != nil {
+		return err
+	}
+	historyProblem := findHistoryProblem(history)
+	if historyProblem == "" {
+		return p.checkPodsReverted(ctx, history)
+	}
+	return fmt.Errorf(
+		"the rollback is %w: %s, and %s. Run `helm rollback %s` first, unless you just have: a second one "+
+			"restores the halted release. `seguectl upgrade run` applies the current templates",
+		admin.ErrRefused,
+		cmp.Or(problem, "every pod has the newest template of its StatefulSet"),
+		historyProblem,
+		p.config.Release,
+	)
+}
+
+// checkPodsReverted returns admin.ErrRefused if the rollback with which history ends has not gone back far enough.
+func (p *KubernetesPlatform) checkPodsReverted(ctx context.Context, history []helmRevision) error {
+	reverted, err := p.readRevertedTemplates(ctx, history)
+	if err != nil {
+		return err
+	}
 	output, err := p.runKubectl(ctx, "",
 		"get", "controllerrevisions", "--output=json", "--selector="+releaseSelector+p.config.Release)
 	var list struct{ Items []kubernetesObject }
@@ -24,27 +52,13 @@ func (p *KubernetesPlatform) checkTemplatesRolledBack(ctx context.Context) error
 	if err != nil {
 		return err
 	}
-	problem := p.findRollbackProblem(list.Items, nil)
-	if !p.hasLaterGeneration() {
-		// Within a generation, an upgrade to earlier values looks like a rollback to Kubernetes.
-		history, err := p.readHelmHistory(ctx)
-		if err != nil {
-			return err
-		}
-		if historyProblem := findHistoryProblem(history); historyProblem != "" {
-			problem = cmp.Or(problem, historyProblem)
-		} else if reverted, err := p.readRevertedTemplates(ctx, history); err != nil {
-			return err
-		} else if len(reverted) == 0 {
-			return fmt.Errorf("the rollback is %w: the release still has the pod templates of its latest upgrade. Run "+
-				"`helm rollback %s REVISION` with an earlier revision of `helm history`", admin.ErrRefused, p.config.Release)
-		} else {
-			problem = p.findRollbackProblem(list.Items, reverted)
-		}
+	problem := p.findRollbackProblem(list.Items, reverted)
+	if len(reverted) == 0 {
+		problem = "the release still has the pod templates of its latest upgrade"
 	}
 	if problem != "" {
-		return fmt.Errorf("the rollback is %w: %s. Run `helm rollback %s` first, unless you just have: a second one "+
-			"restores the halted release. `seguectl upgrade run` applies the current templates", admin.ErrRefused, problem, p.config.Release)
+		return fmt.Errorf("the rollback is %w: %s. Run `helm rollback %s REVISION` with an earlier revision of "+
+			"`helm history`", admin.ErrRefused, problem, p.config.Release)
 	}
 	return nil
 }
@@ -56,53 +70,26 @@ func (p *KubernetesPlatform) hasLaterGeneration() bool {
 	})
 }
 
-// findReplacedRevision returns the name of the template that set had before its current one, if that is its entry in
-// reverted. It returns "" otherwise.
-func findReplacedRevision(set kubernetesObject, revisions []kubernetesObject, reverted map[string]podSettings) string {
-	revisions = slices.DeleteFunc(slices.Clone(revisions), func(revision kubernetesObject) bool {
-		return revision.getRole() != set.getRole()
-	})
-	slices.SortFunc(
-		revisions,
-		func(left, right kubernetesObject) int { return cmp.Compare(right.Revision, left.Revision) },
-	)
-	settings, isReverted := reverted[set.getRole()]
-	if len(revisions) < 2 || !isReverted || !reflect.DeepEqual(revisions[1].Data.Spec.Template, settings) {
-		return ""
-	}
-	return revisions[1].Metadata.Name
-}
-
-// findRollbackProblem orders templates by generation, and then by the creation of their ControllerRevisions. A
-// StatefulSet that returns to an earlier template reuses its ControllerRevision, and changes only its number. So a
-// template in reverted, the result of readRevertedTemplates, is the later one, whenever it was created.
-func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, reverted map[string]podSettings) string {
-	creationTimes, latestTimesByRole := map[string]time.Time{}, map[string]time.Time{}
+// findRollbackProblem names an outdated pod that has neither a later generation, nor a template of reverted, the result
+// of readRevertedTemplates. The times and numbers of revisions give no order, since a StatefulSet that returns to a
+// template reuses its ControllerRevision.
+func (p *KubernetesPlatform) findRollbackProblem(
+	revisions []kubernetesObject,
+	reverted map[string][]podSettings,
+) string {
+	templates := map[string]podSettings{}
 	for _, revision := range revisions {
-		creationTime := revision.Metadata.CreationTimestamp
-		creationTimes[revision.Metadata.Name] = creationTime
-		if creationTime.After(latestTimesByRole[revision.getRole()]) {
-			latestTimesByRole[revision.getRole()] = creationTime
-		}
+		templates[revision.Metadata.Name] = revision.Data.Spec.Template
 	}
-	isRolledBack := len(reverted) > 0
 	for _, set := range p.listStatefulSets() {
-		if !hasRole(p.generation, set.getRole()) {
-			// The role is that of the release which the templates replace.
-			isRolledBack = isRolledBack || set.getGeneration() > p.generation
-			continue
-		}
-		templateTime, isKnown := creationTimes[set.Status.UpdateRevision]
-		isRolledBack = isRolledBack || isKnown && latestTimesByRole[set.getRole()].After(templateTime)
 		for _, pod := range p.objects {
 			revisionName := pod.Metadata.Labels[revisionLabel]
-			if pod.Kind != "Pod" || pod.getRole() != set.getRole() || revisionName == set.Status.UpdateRevision {
+			if pod.Kind != "Pod" || pod.getRole() != set.getRole() || !hasRole(p.generation, set.getRole()) ||
+				revisionName == set.Status.UpdateRevision || pod.getGeneration() > p.generation {
 				continue
 			}
-			isReplaced := revisionName == findReplacedRevision(set, revisions, reverted)
-			isPodNewer := pod.getGeneration() > p.generation || pod.getGeneration() == p.generation &&
-				(isReplaced || isKnown && creationTimes[revisionName].After(templateTime))
-			if !isPodNewer {
+			isPodTemplate := func(settings podSettings) bool { return reflect.DeepEqual(settings, templates[revisionName]) }
+			if pod.getGeneration() < p.generation || !slices.ContainsFunc(reverted[set.getRole()], isPodTemplate) {
 				return fmt.Sprintf(
 					"the template of StatefulSet %s (generation %d) is not older than pod %s (generation %d)",
 					set.Metadata.Name,
@@ -111,11 +98,7 @@ func (p *KubernetesPlatform) findRollbackProblem(revisions []kubernetesObject, r
 					pod.getGeneration(),
 				)
 			}
-			isRolledBack = true
 		}
-	}
-	if !isRolledBack {
-		return "every pod has the newest template of its StatefulSet"
 	}
 	return ""
 }

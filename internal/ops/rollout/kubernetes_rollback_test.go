@@ -6,58 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/ops/admin"
 )
-
-func TestKubernetesRollbackNeedsTemplatesThatAreOlderThanThePods(t *testing.T) {
-	// The revisions were created in this order. The last follows a downgrade.
-	generations := []uint32{1, 3, 3, 1}
-	newObject := func(kind string, revisionIndex int) (object kubernetesObject) {
-		name := fmt.Sprint("revision-", revisionIndex)
-		object.Kind, object.Metadata.Name, object.Status.UpdateRevision = kind, name, name
-		object.Metadata.CreationTimestamp = time.Unix(int64(revisionIndex), 0)
-		object.Metadata.Labels = map[string]string{
-			roleLabel: "query", generationLabel: fmt.Sprint(generations[revisionIndex]), revisionLabel: name,
-		}
-		return object
-	}
-	for name, test := range map[string]struct {
-		revisionCount, templateIndex int
-		podIndexes                   []int
-		expectedProblem              string
-	}{
-		"halted generation":      {2, 1, []int{0, 1}, "is not older than pod"},
-		"halted build":           {3, 2, []int{1, 2}, "is not older than pod"},
-		"completed upgrade":      {2, 1, []int{1, 1}, "every pod has the newest template"},
-		"earlier halted release": {3, 1, []int{0, 2}, "is not older than pod"},
-		"earlier generation":     {2, 0, []int{0, 1}, ""},
-		"earlier build":          {3, 1, []int{1, 2}, ""},
-		"completed rollback":     {3, 1, []int{1, 1}, ""},
-		"new template":           {4, 3, []int{2, 3}, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			platform := &KubernetesPlatform{
-				generation: generations[test.templateIndex],
-				objects:    []kubernetesObject{newObject("StatefulSet", test.templateIndex)},
-			}
-			for _, index := range test.podIndexes {
-				platform.objects = append(platform.objects, newObject("Pod", index))
-			}
-			var revisions []kubernetesObject
-			for index := range test.revisionCount {
-				revisions = append(revisions, newObject("ControllerRevision", index))
-			}
-			problem := platform.findRollbackProblem(revisions, nil)
-			require.Equal(t, test.expectedProblem == "", problem == "", problem)
-			require.Contains(t, problem, test.expectedProblem)
-		})
-	}
-}
 
 // installMockProgram puts a program into directory that prints output as JSON.
 func installMockProgram(t *testing.T, directory, name string, output any) {
@@ -69,8 +24,11 @@ func installMockProgram(t *testing.T, directory, name string, output any) {
 	)
 }
 
+// formatTemplate takes a log level, and after a + the digest of the other settings.
 func formatTemplate(value string) string {
-	return fmt.Sprintf(`{"spec": {"containers": [{"env": [{"name": "SEGUE_LOG_LEVEL", "value": %q}]}]}}`, value)
+	level, digest, _ := strings.Cut(value, "+")
+	return fmt.Sprintf(`{"metadata": {"annotations": {"segue.io/settings": %q}}, `+
+		`"spec": {"containers": [{"env": [{"name": "SEGUE_LOG_LEVEL", "value": %q}]}]}}`, digest, level)
 }
 
 // installMockHelm is installMockProgram for history, and also prints the manifest of each revision with its value.
@@ -93,6 +51,9 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 	newObject := func(kind, value string) (object kubernetesObject) {
 		object.Kind, object.Metadata.Name, object.Status.UpdateRevision = kind, value, value
 		object.Metadata.Labels = map[string]string{roleLabel: "query", generationLabel: "3", revisionLabel: value}
+		if strings.HasPrefix(value, "gen1") {
+			object.Metadata.Labels[generationLabel] = "1"
+		}
 		require.NoError(t, json.Unmarshal([]byte(formatTemplate(value)), &object.Data.Spec.Template))
 		return object
 	}
@@ -117,11 +78,24 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 		{[]any{"info", "warn", "warn", 1, 2}, []string{"info", "warn"}, false},
 		{[]any{"info", "error", 1, "warn", "warn", 4}, []string{"info", "warn"}, false},
 		{[]any{"info", "warn", "error", 1, 2}, []string{"info", "warn"}, false},
+		{[]any{"warn", "info", "warn", "warn+memory", 3}, []string{"info", "warn"}, false},
+		{[]any{"warn", "info", "warn", "info+memory", 3}, []string{"info", "warn"}, false},
+		{[]any{"warn", "info", "warn", "warn+memory", 3, 2}, []string{"warn+memory", "warn"}, true},
+		{[]any{"info+8", "info+16", "info+32", 2}, []string{"info+16", "info+32"}, true},
+		{[]any{"info+8", "info+16", "info+32", 2}, []string{"info+8", "info+16"}, false},
+		{[]any{"info", "warn"}, []string{"info", "warn"}, false},
+		{[]any{"gen1", "info"}, []string{"gen1", "info"}, false},
+		{[]any{"gen1", "info"}, []string{"info", "info"}, false},
+		{[]any{"gen1", "info", "warn", 2}, []string{"gen1", "warn"}, false},
+		{[]any{"gen1", "info", "warn", 2}, []string{"info", "warn"}, true},
+		{[]any{"gen1", "info", "warn", 2}, []string{"info", "info"}, true},
+		{[]any{"gen1", "info", 1}, []string{"gen1", "info"}, true},
+		{[]any{"gen1", "info", "warn", "gen1b"}, []string{"warn", "gen1b"}, true},
+		{[]any{"gen1b", "gen1", "gen1b", "info", 3}, []string{"gen1", "info"}, false},
 	} {
 		var history []helmRevision
 		var values []string
 		var revisions []kubernetesObject
-		number := 0
 		for index, step := range test.steps {
 			entry := helmRevision{index + 1, "Upgrade complete"}
 			value, isUpgrade := step.(string)
@@ -130,19 +104,14 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 			}
 			if !slices.Contains(values, value) {
 				revisions = append(revisions, newObject("ControllerRevision", value))
-				revisions[len(revisions)-1].Metadata.CreationTimestamp = time.Unix(int64(index), 0)
-			}
-			if index == 0 || value != values[index-1] {
-				number++
-				hasValue := func(revision kubernetesObject) bool { return revision.Metadata.Name == value }
-				revisions[slices.IndexFunc(revisions, hasValue)].Revision = number
 			}
 			history, values = append(history, entry), append(values, value)
 		}
 		installMockHelm(t, directory, history, values)
 		installMockProgram(t, directory, "kubectl", map[string]any{"items": revisions})
-		platform := &KubernetesPlatform{generation: 3, objects: []kubernetesObject{
-			newObject("StatefulSet", values[len(values)-1]),
+		set := newObject("StatefulSet", values[len(values)-1])
+		platform := &KubernetesPlatform{generation: set.getGeneration(), objects: []kubernetesObject{
+			set,
 			newObject("Pod", test.podValues[0]), newObject("Pod", test.podValues[1]),
 		}}
 		if err := platform.checkTemplatesRolledBack(t.Context()); test.isAllowed {

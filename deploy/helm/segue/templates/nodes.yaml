@@ -40,6 +40,11 @@ spec:
       labels: {{ toJson $labels }}
       annotations:
         segue.io/secrets: {{ include "segue.digestSecrets" (dict "root" $ "role" $role) | quote }}
+        {{- /* The API server changes the form of these values, so `seguectl upgrade rollback` compares their digest. */}}
+        {{- $settings := list $values.resources ($values.nodeSelector | default dict) ($values.tolerations | default list) (empty $values.cacheSize) }}
+        {{- $settings = concat $settings (list $.Values.imagePullSecrets $.Values.serviceAccountName (int $.Values.terminationGracePeriodSeconds)) }}
+        {{- $settings = concat $settings (list $.Values.tokensSecret $.Values.tls.secret $.Values.s3.credentialsSecret) }}
+        segue.io/settings: {{ toJson $settings | sha256sum | quote }}
     spec:
       terminationGracePeriodSeconds: {{ int $.Values.terminationGracePeriodSeconds }}
       enableServiceLinks: false
