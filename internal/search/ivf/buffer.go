@@ -69,7 +69,8 @@ func (a *listArena) allocateList(capacity, dimension int) *bufferList {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.free) < wordCount {
-		a.chunkWords = min(max(8*a.chunkWords, minChunkWords), maxChunkWords)
+		// With this factor, the unused part of the last chunk is at most about listBytes.
+		a.chunkWords = min(max(2*a.chunkWords, minChunkWords), maxChunkWords)
 		a.free = paging.Allocate[uint64](max(a.chunkWords, wordCount))
 	}
 	a.listBytes.Add(int64(8 * wordCount))
