@@ -150,18 +150,10 @@ func (b *Budget) checkMapping(demandBytes, extraBytes int64) error {
 	return nil
 }
 
-// CheckContiguousCapacity returns ErrExhausted unless RLIMIT_DATA allows a new mapping of 1.5 times demandBytes, or the
-// heap has so much free memory that an array of demandBytes probably needs none. The runtime does not report its
-// largest free range.
+// CheckContiguousCapacity returns ErrExhausted unless RLIMIT_DATA allows a new mapping of 1.5 times demandBytes. It counts
+// on no free memory of the heap, because the runtime does not report its largest free range.
 func (b *Budget) CheckContiguousCapacity(demandBytes int64) error {
-	if err := b.checkMapping(
-		demandBytes,
-		demandBytes/2,
-	); err != nil &&
-		b.CheckCapacity(Essential, contiguousCapacityFactor*demandBytes) != nil {
-		return err
-	}
-	return nil
+	return b.checkMapping(demandBytes, demandBytes/2)
 }
 
 // reserve waits for running allocations while demandBytes do not fit beside them.

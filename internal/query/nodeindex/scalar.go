@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/base/preempt"
 	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/search/filter"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 // minIndexedRows is the number of rows below which a scan is as fast as an index.
@@ -62,13 +63,14 @@ func (r *indexedReplica) ObserveAppend(view *shard.View) {
 	}
 }
 
-// indexUnflushedRows reads no file.
 func (r *indexedReplica) indexUnflushedRows() {
 	view, isLoaded := r.replica.AcquireView()
 	if !isLoaded {
 		return
 	}
-	err := buildScalarIndexes(r.ctx, &view.GetUnflushedPart().Table, r.index.uses.getNeeds())
+	err := filecache.RunGuarded(func() error {
+		return buildScalarIndexes(r.ctx, &view.GetUnflushedPart().Table, r.index.uses.getNeeds())
+	}, view.GetFiles())
 	view.Release()
 	r.isIndexingUnflushed.Store(false)
 	if err != nil {

@@ -28,6 +28,8 @@ type sharedFile struct {
 type fileSet struct {
 	byKey      map[string]*sharedFile
 	references atomic.Int64
+	// spilled is the files of the tail beside these segments, or nil until the load has selected that.
+	spilled *spillFiles
 }
 
 // Opening a file below smallFileBytes waits for the store's latency instead of using a processor, so
@@ -102,7 +104,14 @@ func (s *fileSet) release() {
 	}
 }
 
+// retainTail keeps the files of t open for as long as the set.
+func (s *fileSet) retainTail(t *tail) {
+	s.spilled = t.files
+	s.spilled.references.Add(1)
+}
+
 func (s *fileSet) closeFiles() {
+	s.spilled.release()
 	for _, file := range s.byKey {
 		if file.references.Add(-1) == 0 && file.File != nil {
 			file.Close()

@@ -181,7 +181,7 @@ func (c *testCluster) addReplica(
 ) *shard.Replica {
 	replica, err := index.NewReplica(ctx, shard.Config{
 		Schema: c.schema, Shard: &seguepb.Shard{Id: uint32(len(c.indexes) + 1), Range: hashRange},
-		Codecs: testCodecs, Files: c, Codebooks: c.codebooks, Views: c.views,
+		Codecs: testCodecs, Files: c, Codebooks: c.codebooks, Views: c.views, SpillCache: c.cache,
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(replica.Close)

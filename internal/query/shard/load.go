@@ -18,7 +18,6 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
-	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -29,6 +28,9 @@ import (
 // maxReplayRounds bounds the replays that run without the replica's mutex. A load needs more only
 // if Apply is never idle, and then the last replay blocks Apply.
 const maxReplayRounds = 8
+
+// maxUnspilledReplayBytes bounds the spilled rows that a load returns to the heap.
+const maxUnspilledReplayBytes = 16 << 20
 
 // segmentRowBytes is the memory of a segment's row in its deletes and its vector indexes.
 const segmentRowBytes = 5
@@ -159,6 +161,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	l.prepareTail()
+	l.next.files.retainTail(l.next.tail)
 	if err := l.replayLog(ctx); err != nil {
 		return err
 	}
@@ -470,18 +473,22 @@ func (l *loader) listPendingSteps(view *View) []historyStep {
 }
 
 // replay applies the steps of view that are new since the last call to the private parts.
-func (l *loader) replay(view *View) {
+func (l *loader) replay(view *View) error {
 	if view == nil {
-		return
+		return nil
 	}
 	steps := l.listPendingSteps(view)
 	l.replayedCount = len(view.history.steps)
 	if l.privateTail == nil &&
 		!slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
-		return
+		return nil
 	}
 	if l.privateTail != nil {
-		l.privateTail.reserveColumns(func(index int) int { return view.countPutBytes(steps, index) })
+		if err := l.privateTail.reserveColumns(
+			func(index int) int { return view.countPutBytes(steps, index) },
+		); err != nil {
+			return err
+		}
 	}
 	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
 	for len(steps) > 0 {
@@ -489,26 +496,42 @@ func (l *loader) replay(view *View) {
 		target.applyMutation(steps[0].sequence, mutation)
 		steps = steps[mutation.Rows.Len():]
 	}
+	return nil
+}
+
+// replayWithinBudget is replay that returns memory.ErrExhausted, and does nothing, unless the heap has the capacity.
+func (l *loader) replayWithinBudget(ctx context.Context, view *View) error {
+	steps, isSpilled := l.listPendingSteps(view), l.privateTail.files.createFile != nil
+	growthBytes := l.privateTail.countGrowthBytes(func(index int) int { return view.countPutBytes(steps, index) })
+	if err := memory.CheckContiguousCapacity(ctx, growthBytes); err != nil {
+		return err
+	}
+	demandBytes := view.estimateReplayBytes(steps, isSpilled)
+	return memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error { return l.replay(view) })
+}
+
+// copyUnflushedRows replays on the private tail. It spills that if the rows do not fit, or if many of them are spilled.
+func (l *loader) copyUnflushedRows(ctx context.Context, view *View) error {
+	l.privateTail.applyDefinition(view.definition)
+	if view.GetUnflushedPart().spilled != nil &&
+		view.estimateReplayBytes(l.listPendingSteps(view), false) > maxUnspilledReplayBytes {
+		_ = l.spillTail(l.privateTail) // After a failure, the heap is tried.
+	}
+	err := l.replayWithinBudget(ctx, view)
+	if errors.Is(err, memory.ErrExhausted) && l.spillTail(l.privateTail) == nil {
+		return l.replayWithinBudget(ctx, view)
+	}
+	return err
 }
 
 // replayLog replays the steps so far, and indexes the rows that they add.
 func (l *loader) replayLog(ctx context.Context) error {
-	view, demandBytes := l.view.Load(), 0
-	if view != nil && l.privateTail != nil {
-		l.privateTail.applyDefinition(view.definition)
-		steps, growthBytes := l.listPendingSteps(view), 0
-		demandBytes = view.estimateReplayBytes(steps)
-		l.privateTail.forEachGrowth(
-			func(index int) int { return view.countPutBytes(steps, index) },
-			func(_ *column.Column, capacityBytes int) { growthBytes += capacityBytes })
-		if err := memory.CheckContiguousCapacity(ctx, growthBytes); err != nil {
-			return err
-		}
+	var err error
+	if view := l.view.Load(); view != nil && l.privateTail != nil {
+		err = l.copyUnflushedRows(ctx, view)
+	} else {
+		err = l.replay(view)
 	}
-	err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
-		l.replay(view)
-		return nil
-	})
 	if err != nil {
 		return err
 	}
@@ -545,7 +568,9 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 		if len(current.history.steps) > l.replayedCount && !mustSwap {
 			return false, nil
 		}
-		l.replay(current)
+		if err := l.replay(current); err != nil {
+			return false, err
+		}
 		l.next.endSequence = max(l.next.endSequence, current.endSequence)
 		defer current.Release()
 	}

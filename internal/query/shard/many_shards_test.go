@@ -60,8 +60,8 @@ func TestHeapOfAFixedLoadFollowsItsCountedBytesOverAnyNumberOfShards(t *testing.
 				require.Equal(t, rows[4].Bytes(shard+index*shardCount), part.GetValue(4, index))
 			}
 			views = append(views, &View{Parts: []Part{unflushed.takeSnapshot()}, history: unflushed.history})
-			contiguousBytes, pagedBytes := views[shard].countTailBytes()
-			countedBytes += contiguousBytes + pagedBytes
+			size := views[shard].measureTail()
+			countedBytes += size.contiguousBytes + size.pagedBytes
 		}
 		require.Less(t, countedBytes, 3*rowCount*2*4*dimension)
 		require.Less(

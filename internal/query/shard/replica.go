@@ -35,6 +35,8 @@ type Config struct {
 	Shard  *seguepb.Shard
 	Codecs codec.Set
 	Files  filecache.Opener
+	// SpillCache holds the unflushed rows that the heap cannot. If it is nil, they wait for a flush.
+	SpillCache *filecache.Cache
 	// OnDamage, which may be nil, runs once if a file changes while the replica has it open. The replica then
 	// answers no read, and must be replaced.
 	OnDamage func(error)
@@ -155,7 +157,9 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if err := current.tail.checkCapacity(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}
-	current.tail.reserveMutations(mutations)
+	if err := current.tail.reserveMutations(mutations); err != nil {
+		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
+	}
 	target := mutationTarget{r.config.Shard.GetRange(), current.segments, &current.segmentKeys, current.tail}
 	for index, entry := range batch.Entries {
 		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {

@@ -111,6 +111,14 @@ func (v *View) getUseTime(columnIndex int) (useTime time.Time) {
 // FindResidentColumns returns the columns whose values and vector indexes need no verification in any part, as long as
 // filecache.GetEvictionCount keeps the value that it had before the call. It asks for searched to become resident.
 func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
+	resident := v.findResidentSegmentColumns(searched)
+	if spilled := v.GetUnflushedPart().spilled; spilled != nil {
+		resident &^= spilled.columns
+	}
+	return resident
+}
+
+func (v *View) findResidentSegmentColumns(searched filter.ColumnSet) filter.ColumnSet {
 	version, cached := filecache.GetResidencyVersion(), v.residentColumns.Load()
 	if cached != nil && cached.version == version {
 		if searched&^cached.searched == 0 {
@@ -138,7 +146,10 @@ func (v *View) FindResidentColumns(searched filter.ColumnSet) filter.ColumnSet {
 // needsVerification reports whether the values of a column that were read before the call can be damaged.
 // A padding is on the heap, and has no ranges.
 func (s *RowSet) needsVerification(columnIndex int) bool {
-	return s.segment != nil && !areResident(s.segment.getValueRanges(columnIndex))
+	if s.segment == nil {
+		return s.spilled.hasColumn(columnIndex)
+	}
+	return !areResident(s.segment.getValueRanges(columnIndex))
 }
 
 // getValueRanges accepts a column that was added after the segment's load.

@@ -22,6 +22,17 @@ const (
 	singleRowBytes = 6 * filecache.BlockBytes
 )
 
+// getVerifier returns nil for unflushed rows that are not spilled.
+func (s *RowSet) getVerifier() *filecache.BlockVerifier {
+	switch {
+	case s.segment != nil:
+		return &s.segment.verifier
+	case s.spilled != nil:
+		return &s.spilled.verifier
+	}
+	return nil
+}
+
 // VerifyValue returns filecache.ErrDamaged unless the stored form of one value has its original bytes.
 func (s *RowSet) VerifyValue(columnIndex, row int) error {
 	if !s.needsVerification(columnIndex) {
@@ -47,12 +58,13 @@ func (s *RowSet) AddColdValue(batch *filecache.ColdBatch, columnIndex, row int) 
 	batch.AddValue(&s.segment.verifier, s.GetValue(columnIndex, row), s.getPriority(columnIndex))
 }
 
-// RecordRead adds data, which aliases a file of the segment or the heap, to log.
+// RecordRead adds data, which aliases a file of the rows or the heap, to log.
 func (s *RowSet) RecordRead(log *filecache.ReadLog, data []byte, checkpoint *preempt.Checkpoint) {
-	if s.segment == nil {
+	verifier := s.getVerifier()
+	if verifier == nil {
 		return
 	}
-	if byteCount := log.AddRead(&s.segment.verifier, data); byteCount > 0 {
+	if byteCount := log.AddRead(verifier, data); byteCount > 0 {
 		checkpoint.ShouldStop(time.Duration(byteCount / verifiedBytesPerNanosecond))
 	}
 }
@@ -147,21 +159,26 @@ func (s *RowSet) verifyInSteps(columnIndex, first, end int, checkpoint *preempt.
 	}
 }
 
-// verifyValues checks the rows [first, end) of a segment's column.
+// verifyValues checks the rows [first, end) of a column in a file.
 func (s *RowSet) verifyValues(columnIndex, first, end int) error {
-	values, verifier := &s.Table.Columns[columnIndex], s.segment.verifier
+	values, verifier := &s.Table.Columns[columnIndex], s.getVerifier()
 	if len(values.Data) == 0 && s.Vectors[columnIndex].Vectors.Dimension > 0 {
 		return s.verifyVectors(columnIndex, first, end)
 	}
-	data := values.Data[first*values.Width : end*values.Width]
+	storedFirst, storedEnd := values.GetStoredRow(first), values.GetStoredRow(end-1)+1
+	data := values.Data[storedFirst*values.Width : storedEnd*values.Width]
 	if values.Width == 0 {
-		data = values.Data[values.Offsets[first]:values.Offsets[end]]
+		data = values.Data[values.Offsets[storedFirst]:values.Offsets[storedEnd]]
 	}
 	return cmp.Or(s.verifyLocations(values, first, end), verifier.VerifyBytes(data))
 }
 
 // verifyLocations checks the offsets and the null flags of the rows [first, end).
 func (s *RowSet) verifyLocations(values *column.Column, first, end int) error {
+	if s.segment == nil {
+		// Those of unflushed rows are on the heap.
+		return nil
+	}
 	var offsets, nullFlags []byte
 	if values.Width == 0 {
 		offsets = column.Cast[byte](values.Offsets[first : end+1])
@@ -178,7 +195,7 @@ func (s *RowSet) verifyVectors(columnIndex, first, end int) (err error) {
 		page := first >> vectors.PageShift
 		data := vectors.Pages[page][(first-page<<vectors.PageShift)*int(vectors.RowBytes):]
 		rowCount := min(end, (page+1)<<vectors.PageShift) - first
-		err = s.segment.verifier.VerifyBytes(data[:rowCount*int(vectors.RowBytes)])
+		err = s.getVerifier().VerifyBytes(data[:rowCount*int(vectors.RowBytes)])
 		first += rowCount
 	}
 	return err

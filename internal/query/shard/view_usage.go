@@ -55,12 +55,17 @@ func (c *usageCounter) measureView(view *View) usage {
 	}
 	// A column that has grown leaves its earlier array to the earlier views.
 	unflushed := view.GetUnflushedPart()
-	for _, values := range unflushed.Table.Columns {
-		addArray(values.Data)
+	for index, values := range unflushed.Table.Columns {
+		if !unflushed.spilled.hasColumn(index) {
+			addArray(values.Data)
+		}
 	}
-	_, pagedBytes := view.countTailBytes()
+	size := view.measureTail()
+	if spilledBytes := c.countGrowth(view.files.spilled, size.spilledBytes); spilledBytes > 0 {
+		added.fileBytes, added.fileCount = spilledBytes, 1
+	}
 	historyBytes := len(view.history.steps)*unflushedKeyBytes + len(view.history.deletedKeys.Data)
-	added.heapBytes += c.countGrowth(unflushed.Table.Indexes, pagedBytes+historyBytes)
+	added.heapBytes += c.countGrowth(unflushed.Table.Indexes, size.pagedBytes+historyBytes)
 	if c.countGrowth(view.files, 1) == 0 {
 		return added
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/query/scheduler"
 	"github.com/segue-db/segue/internal/query/shard"
+	"github.com/segue-db/segue/internal/storage/filecache"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -79,7 +80,9 @@ type component struct {
 	// resultBytes has maxNodeResultBytes.
 	resultBytes *semaphore.Weighted
 	requests    *requestMemory
-	unflushed   *unflushedLimiter
+	// spillCache is shard.Config.SpillCache.
+	spillCache *filecache.Cache
+	unflushed  *unflushedLimiter
 	// budget admits the loads and the node indexes.
 	budget                                   *memory.Budget
 	isDroppingIndexes, isIndexRetryScheduled atomic.Bool
@@ -90,7 +93,7 @@ type component struct {
 // New returns the query component.
 func New(env *node.Env, config Config) node.Component {
 	config.IteratorPause = cmp.Or(config.IteratorPause, time.Minute)
-	c := &component{env: env, config: config, codebooks: shard.NewCodebookCache()}
+	c := &component{env: env, config: config, codebooks: shard.NewCodebookCache(), spillCache: env.Cache}
 	// All replicas of a shard download a new file at the same time, so a hedge cannot avoid a node that
 	// its downloads saturate. One download occupies about one core (journal/measurements/sixty-machines.md).
 	env.Cache.LimitDownloads(runtime.GOMAXPROCS(0) / 2)
@@ -164,6 +167,7 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 			background := c.scheduler.NewBackground()
 			ctx := background.WrapContext(c.budget.WrapContext(c.ctx))
 			config := shard.Config{Codebooks: c.codebooks, Views: c.views, Pool: c.loadPool, DefersOptionalWork: true}
+			config.SpillCache = c.spillCache
 			held, err = startReplica(
 				ctx,
 				c.env,

@@ -31,6 +31,11 @@ const (
 	flushTimeout = time.Minute
 	// urgencyDelay is the wait for capacity after which a replica would soon be stale.
 	urgencyDelay = wal.MaxStaleness / 4
+	// spillRetryDelay separates the attempts to write unflushed rows to a full cache disk.
+	spillRetryDelay = 2 * time.Second
+	// A batch that keeps at most 1/minSpilledRatio of its size on the heap may take the memory of loads. The heap then
+	// grows little, because the log's owner soon refuses writes.
+	minSpilledRatio = 4
 )
 
 // errNoCapacity ends the Follow of a replica that cannot apply a batch, which releases its waiting records.
@@ -90,57 +95,102 @@ func (c *component) requestFlush(collectionID uint64) {
 
 // applyBatch returns errNoCapacity, and applies nothing, if held must first call waitForCapacity.
 func (l *unflushedLimiter) applyBatch(held *replica, batch wal.Batch) error {
-	byteCount := shard.EstimateBatchBytes(batch)
-	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
-	byteCount += held.shard.EstimateTermBytes(batch)
-	if byteCount > 0 && max(l.unmeasuredBytes.Add(byteCount), growthBytes) >= measurementStepBytes {
-		defer syncutil.Notify(l.changes)
-		if !l.reserveCapacity(held, byteCount, growthBytes) {
-			held.awaitedBytes.Store(byteCount)
-			return errNoCapacity
-		}
-		defer l.reservedBytes.Add(-byteCount)
-		defer l.reservedGrowthBytes.Add(-growthBytes)
+	size := held.shard.EstimateBatchSize(batch)
+	awaitCapacity := func() error {
+		held.awaitedSize = size
+		held.awaitedBytes.Store(size.TotalBytes)
+		syncutil.Notify(l.changes)
+		return errNoCapacity
 	}
-	return held.shard.Apply(batch)
+	if size.TotalBytes > 0 &&
+		max(l.unmeasuredBytes.Add(size.TotalBytes), held.shard.EstimateGrowthBytes(size)) >= measurementStepBytes {
+		defer syncutil.Notify(l.changes)
+		release := l.reserveCapacity(held, size)
+		if release == nil {
+			return awaitCapacity()
+		}
+		defer release()
+	}
+	err := held.shard.Apply(batch)
+	if errors.Is(err, shard.ErrSpillFailed) {
+		held.recordSpillFailure(err)
+		return awaitCapacity()
+	}
+	return err
 }
 
-// reserveCapacity is checkCapacity, and on success adds byteCount to reservedBytes and growthBytes to
-// reservedGrowthBytes.
-func (l *unflushedLimiter) reserveCapacity(held *replica, byteCount, growthBytes int64) (hasCapacity bool) {
+// reserveCapacity returns nil if checkCapacity fails, and otherwise adds the batch to reservedBytes and
+// reservedGrowthBytes until release.
+func (l *unflushedLimiter) reserveCapacity(held *replica, size shard.BatchSize) (release func()) {
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
-	if hasCapacity = l.checkCapacity(held, byteCount); hasCapacity {
-		l.reservedBytes.Add(byteCount)
-		l.reservedGrowthBytes.Add(growthBytes)
+	if !l.checkCapacity(held, size) {
+		return nil
 	}
-	return hasCapacity
+	growthBytes := held.shard.EstimateGrowthBytes(size)
+	l.reservedBytes.Add(size.TotalBytes)
+	l.reservedGrowthBytes.Add(growthBytes)
+	return func() {
+		l.reservedBytes.Add(-size.TotalBytes)
+		l.reservedGrowthBytes.Add(-growthBytes)
+	}
 }
 
-// waitForCapacity returns when the batch that held could not apply fits, or a manifest has supplied it.
+// waitForCapacity returns when the batch that held could not apply fits, or a manifest has supplied it. It spills the
+// replica at once if RLIMIT_DATA keeps its columns from growing, and otherwise before it would be stale.
 func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) error {
 	defer held.awaitedBytes.Store(0)
 	endSequence, startTime := held.shard.GetEndSequence(), time.Now()
-	for held.shard.GetEndSequence() == endSequence && !l.checkCapacity(held, held.awaitedBytes.Load()) {
-		if !syncutil.Sleep(ctx, unflushedPollInterval) {
-			return ctx.Err()
+	for held.shard.GetEndSequence() == endSequence && !l.checkCapacity(held, held.awaitedSize) {
+		isOverdue := time.Since(startTime) >= urgencyDelay
+		if (isOverdue && l.isUrgent.Load() || !l.canGrowColumns(held, held.awaitedSize)) && held.trySpill() {
+			continue
 		}
-		if time.Since(startTime) >= urgencyDelay {
+		if isOverdue {
 			l.isUrgent.Store(true)
 			l.views.ReportShortage()
+		}
+		if !syncutil.Sleep(ctx, unflushedPollInterval) {
+			return ctx.Err()
 		}
 	}
 	return nil
 }
 
-// checkCapacity admits byteCount above the limit if held stays within an equal share of it, or if the heap also has
+// trySpill reports whether it has moved the unflushed rows to the cache disk.
+func (r *replica) trySpill() bool {
+	if r.shard.IsSpilled() || time.Since(r.spillFailureTime) < spillRetryDelay {
+		return false
+	}
+	if err := r.shard.SpillUnflushedRows(); err != nil {
+		r.recordSpillFailure(err)
+		return false
+	}
+	r.logger.Info("the unflushed rows are on the cache disk until the next flush, for lack of memory")
+	return true
+}
+
+func (r *replica) recordSpillFailure(err error) {
+	r.spillFailureTime = time.Now()
+	r.logger.Warn("unflushed rows fit neither into memory nor on the cache disk", "error", err)
+}
+
+func (l *unflushedLimiter) canGrowColumns(held *replica, size shard.BatchSize) bool {
+	growthBytes := held.shard.EstimateGrowthBytes(size)
+	return growthBytes < measurementStepBytes ||
+		l.budget.CheckContiguousCapacity(l.reservedGrowthBytes.Load()+growthBytes) == nil
+}
+
+// checkCapacity admits a batch above the limit if held stays within an equal share of it, or if the heap also has
 // capacity for the load that will replace the unflushed rows. In an urgent case, the batch may take the memory of the
 // node indexes and of that load, which then waits for a flush of more rows. The growth of the columns must fit even
-// below the limit.
-func (l *unflushedLimiter) checkCapacity(held *replica, byteCount int64) (hasCapacity bool) {
-	growthBytes := held.shard.EstimateGrowthBytes(byteCount)
-	if growthBytes >= measurementStepBytes &&
-		l.budget.CheckContiguousCapacity(l.reservedGrowthBytes.Load()+growthBytes) != nil {
+// below the limit. A spilled replica needs only the part of the batch that stays on the heap.
+func (l *unflushedLimiter) checkCapacity(held *replica, size shard.BatchSize) (hasCapacity bool) {
+	byteCount, isSpilled := size.TotalBytes, held.shard.IsSpilled()
+	if isSpilled {
+		byteCount = size.UnspilledBytes
+	}
+	if !l.canGrowColumns(held, size) || isSpilled && time.Since(held.spillFailureTime) < spillRetryDelay {
 		return false
 	}
 	replicas, limitBytes := *l.replicas.Load(), l.getLimitBytes()
@@ -161,13 +211,17 @@ func (l *unflushedLimiter) checkCapacity(held *replica, byteCount int64) (hasCap
 	if (held.shard.CountUnflushedBytes()+byteCount)*int64(len(replicas)) <= limitBytes {
 		return true
 	}
-	if !l.isUrgent.Load() {
+	if !l.isUrgent.Load() && !isSpilled {
 		return l.budget.CheckCapacity(memory.Optional, totalBytes+byteCount) == nil
+	}
+	priority := memory.Required
+	if isSpilled && byteCount*minSpilledRatio <= size.TotalBytes {
+		priority = memory.Essential
 	}
 	// An awaited batch is not in the heap, and must be read again.
 	demandBytes := reservedBytes + held.shard.CountContiguousBytes() + byteCount + held.awaitedBytes.Load()
-	err := l.budget.CheckCapacity(memory.Required, demandBytes)
-	if err != nil {
+	err := l.budget.CheckCapacity(priority, demandBytes)
+	if err != nil && l.isUrgent.Load() {
 		l.dropIndexes(err)
 	}
 	return err == nil

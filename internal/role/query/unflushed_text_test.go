@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,15 +61,41 @@ func TestTextColumnIsAllocatedOncePerBatchAndLoad(t *testing.T) {
 	})
 }
 
-func TestColumnGrowthBeyondTheDataLimitWaitsForAFlush(t *testing.T) {
-	runWithMemory(t, func(f *fixture, m *testMemory) {
+// limitMappings leaves RLIMIT_DATA unlimited until exhaust is called.
+func (f *fixture) limitMappings() (exhaust func()) {
+	var mappableBytes atomic.Uint64
+	mappableBytes.Store(memory.Unlimited)
+	f.component.budget.GetMappableBytes = mappableBytes.Load
+	return func() { mappableBytes.Store(0) }
+}
+
+func TestColumnGrowthAndLoadsBeyondTheDataLimitUseTheCacheDisk(t *testing.T) {
+	runWithMemory(t, func(f *fixture, _ *testMemory) {
 		const rowCount = 2500
-		f.component.budget.GetMappableBytes = func() uint64 { return 0 }
+		f.limitMappings()()
+		f.assignTextCollection()
+		for _, chunkRowCount := range []int64{1, rowCount, 1} {
+			f.appendTextChunk(chunkRowCount)
+		}
+		f.requireRowCount(true, rowCount+2)
+		require.Less(f.t, f.getReplica().shard.CountContiguousBytes(), int64(measurementStepBytes))
+		f.assignEmptyFlush(2)
+		require.Empty(f.t, f.getReplica().buildReport().GetError())
+		f.requireRowCount(true, rowCount+1)
+		require.Less(f.t, f.getReplica().shard.CountContiguousBytes(), int64(measurementStepBytes))
+	})
+}
+
+func TestColumnGrowthBeyondTheDataLimitWaitsForAFlush(t *testing.T) {
+	runWithMemory(t, func(f *fixture, _ *testMemory) {
+		const rowCount = 2500
+		f.component.spillCache = nil
+		exhaustMappings := f.limitMappings()
 		f.assignTextCollection()
 		f.appendTextChunk(rowCount)
 		f.requireRowCount(true, rowCount)
 
-		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Essential) - 2*rowCount*textValueBytes)
+		exhaustMappings()
 		f.appendTextChunk(1)
 		require.Equal(f.t, f.logEnd-1, f.getReplica().shard.GetEndSequence())
 		require.True(f.t, f.getReplica().buildReport().GetLagging())
@@ -81,14 +108,15 @@ func TestColumnGrowthBeyondTheDataLimitWaitsForAFlush(t *testing.T) {
 }
 
 func TestLoadThatWouldCopyAColumnBeyondTheDataLimitWaitsForALaterFlush(t *testing.T) {
-	runWithMemory(t, func(f *fixture, m *testMemory) {
+	runWithMemory(t, func(f *fixture, _ *testMemory) {
 		const rowCount = 2500
-		f.component.budget.GetMappableBytes = func() uint64 { return 0 }
+		f.component.spillCache = nil
+		exhaustMappings := f.limitMappings()
 		f.assignTextCollection()
 		for _, chunkRowCount := range []int64{1, rowCount, 1} {
 			f.appendTextChunk(chunkRowCount)
 		}
-		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Essential) - 2*rowCount*textValueBytes)
+		exhaustMappings()
 		f.assignEmptyFlush(2)
 		require.Contains(f.t, f.getReplica().buildReport().GetError(), "RLIMIT_DATA")
 		f.requireRowCount(true, rowCount+2)

@@ -1,7 +1,9 @@
 package query
 
 import (
-	"fmt"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,9 +12,9 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
 const (
@@ -56,6 +58,7 @@ func TestReplicaAppliesAcceptedWritesWithoutMemoryToCopyItsVectors(t *testing.T)
 
 func TestLoadWithoutMemoryToCopyUnflushedRowsWaitsForALaterFlush(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
+		f.component.spillCache = nil
 		f.assignVectorCollection()
 		f.appendVectorChunks(4)
 		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Essential) - 2*vectorChunkBytes)
@@ -74,17 +77,46 @@ func TestLoadWithoutMemoryToCopyUnflushedRowsWaitsForALaterFlush(t *testing.T) {
 	})
 }
 
-func TestKnownBugAcceptedWritesBeyondTheHeapFailReadsUntilAFlush(t *testing.T) {
-	var violation error
+func TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		f.assignVectorCollection()
 		f.appendVectorChunks(1)
 		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required))
-		f.appendVectorChunks(1)
+		f.appendVectorChunks(3)
 		time.Sleep(time.Minute)
-		if response := f.countRows(false); response.GetError() != 0 {
-			violation = fmt.Errorf("a read without a flush failed with %s", response.GetError())
-		}
+		f.requireRowCount(false, 4*vectorChunkRowCount)
+		f.requireRowCount(true, 4*vectorChunkRowCount)
+		require.True(f.t, f.getReplica().buildReport().GetLagging())
+
+		// The load has no heap for a copy of the remaining rows either.
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Essential) - vectorChunkBytes)
+		f.assignEmptyFlush(2)
+		require.Empty(f.t, f.getReplica().buildReport().GetError())
+		f.requireRowCount(true, 3*vectorChunkRowCount)
+		require.True(f.t, f.getReplica().shard.IsSpilled())
+
+		f.assignEmptyFlush(f.logEnd)
+		require.False(f.t, f.getReplica().shard.IsSpilled())
+		require.False(f.t, f.getReplica().buildReport().GetLagging())
 	})
-	knownbug.ExpectFailure(t, "BUG-840", violation)
+}
+
+func TestWritesThatFitNeitherTheHeapNorTheDiskAreAppliedOnceTheDiskWorks(t *testing.T) {
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		directory := filepath.Join(f.t.TempDir(), "cache")
+		var err error
+		f.component.spillCache, err = filecache.New(directory, f.nodeStore, f.component.env.Logger)
+		require.NoError(f.t, err)
+		require.NoError(f.t, errors.Join(os.Remove(directory), os.WriteFile(directory, nil, 0o600)))
+		f.assignVectorCollection()
+		f.appendVectorChunks(1)
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required))
+		f.appendVectorChunks(1)
+		require.Equal(f.t, f.logEnd-1, f.getReplica().shard.GetEndSequence())
+		require.True(f.t, f.getReplica().buildReport().GetLagging())
+
+		require.NoError(f.t, os.Remove(directory))
+		time.Sleep(2 * spillRetryDelay)
+		f.requireRowCount(true, 2*vectorChunkRowCount)
+	})
 }

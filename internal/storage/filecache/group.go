@@ -40,6 +40,11 @@ func (g *Group) Open(ctx context.Context, reference *seguepb.FileReference, pace
 	if err != nil {
 		return nil, err
 	}
+	g.addFile(file)
+	return file, nil
+}
+
+func (g *Group) addFile(file *File) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.files[file] = true
@@ -53,7 +58,6 @@ func (g *Group) Open(ctx context.Context, reference *seguepb.FileReference, pace
 		g.mutex.Unlock()
 		closeFile()
 	}
-	return file, nil
 }
 
 func (g *Group) recordDamage(err error) {

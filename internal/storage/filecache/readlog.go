@@ -60,7 +60,7 @@ func (r blockRange) prefetchUnreadBytes(data []byte) {
 	blocks := r.getBytes()
 	offset := int(getAddress(data) - getAddress(blocks))
 	simd.PrefetchValue(&r.mapped.prefixes[r.first])
-	simd.PrefetchValue(&r.mapped.prefixes[r.end])
+	simd.PrefetchValue(&r.mapped.prefixes[min(r.end, len(r.mapped.prefixes)-1)])
 	simd.Prefetch(blocks[:offset])
 	simd.Prefetch(blocks[offset+len(data):])
 }

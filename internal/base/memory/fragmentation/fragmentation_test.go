@@ -6,11 +6,12 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/segue-db/segue/internal/base/memory"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 )
 
-func TestKnownBugFragmentedHeapGrowsBeyondTheDataLimit(t *testing.T) {
+func TestFragmentedHeapDoesNotGrowBeyondTheDataLimit(t *testing.T) {
 	const mebibyte = 1 << 20
 	const heapBytes, demandBytes, retentionInterval = 512 * mebibyte, 48 * mebibyte, 8
 	runtime.GC()
@@ -38,5 +39,5 @@ func TestKnownBugFragmentedHeapGrowsBeyondTheDataLimit(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(arrays)
-	knownbug.ExpectFailure(t, "BUG-842", violation)
+	require.NoError(t, violation)
 }
