@@ -140,15 +140,22 @@ func (l *unflushedLimiter) reserveCapacity(held *replica, size shard.BatchSize) 
 // replica at once if RLIMIT_DATA keeps its columns from growing, and otherwise before it would be stale.
 func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) error {
 	defer held.awaitedBytes.Store(0)
-	endSequence, startTime := held.shard.GetEndSequence(), time.Now()
-	for held.shard.GetEndSequence() == endSequence && !l.checkCapacity(held, held.awaitedSize) {
-		isOverdue := time.Since(startTime) >= urgencyDelay
-		if (isOverdue && l.isUrgent.Load() || !l.canGrowColumns(held, held.awaitedSize)) && held.trySpill() {
-			continue
-		}
-		if isOverdue {
-			l.isUrgent.Store(true)
+	endSequence := held.shard.GetEndSequence()
+	// A batch can fit while it is awaited, and be refused again with the copies of its read.
+	if held.awaitedSequence != endSequence {
+		held.awaitedSequence, held.waitStartTime = endSequence, time.Now()
+	}
+	for held.shard.GetEndSequence() == endSequence {
+		if time.Since(held.waitStartTime) >= urgencyDelay {
 			l.views.ReportShortage()
+			if l.isUrgent.Swap(true) {
+				held.trySpill()
+			}
+		} else if !l.canGrowColumns(held, held.awaitedSize) {
+			held.trySpill()
+		}
+		if l.checkCapacity(held, held.awaitedSize) {
+			break
 		}
 		if !syncutil.Sleep(ctx, unflushedPollInterval) {
 			return ctx.Err()
@@ -157,17 +164,16 @@ func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) e
 	return nil
 }
 
-// trySpill reports whether it has moved the unflushed rows to the cache disk.
-func (r *replica) trySpill() bool {
+// trySpill moves the unflushed rows to the cache disk, unless that has just failed.
+func (r *replica) trySpill() {
 	if r.shard.IsSpilled() || time.Since(r.spillFailureTime) < spillRetryDelay {
-		return false
+		return
 	}
 	if err := r.shard.SpillUnflushedRows(); err != nil {
 		r.recordSpillFailure(err)
-		return false
+		return
 	}
 	r.logger.Info("the unflushed rows are on the cache disk until the next flush, for lack of memory")
-	return true
 }
 
 func (r *replica) recordSpillFailure(err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/schema"
+	"github.com/segue-db/segue/internal/query/shard"
 	"github.com/segue-db/segue/internal/storage/filecache"
 )
 
@@ -98,6 +99,21 @@ func TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush(t *testing.T) {
 		f.assignEmptyFlush(f.logEnd)
 		require.False(f.t, f.getReplica().shard.IsSpilled())
 		require.False(f.t, f.getReplica().buildReport().GetLagging())
+	})
+}
+
+func TestBatchThatIsRefusedAgainAfterEachWaitIsSpilled(t *testing.T) {
+	runWithMemory(t, func(f *fixture, _ *testMemory) {
+		f.assignVectorCollection()
+		f.appendVectorChunks(1)
+		held := f.getReplica()
+		// Each wait ends at once, and the batch is not applied.
+		for range 2 * urgencyDelay / unflushedPollInterval {
+			held.awaitedSize = shard.BatchSize{TotalBytes: vectorChunkBytes}
+			require.NoError(f.t, f.component.unflushed.waitForCapacity(f.t.Context(), held))
+			time.Sleep(unflushedPollInterval)
+		}
+		require.True(f.t, held.shard.IsSpilled())
 	})
 }
 
