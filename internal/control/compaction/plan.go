@@ -8,6 +8,8 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/format"
+	"github.com/segue-db/segue/internal/model/column"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
@@ -504,7 +506,39 @@ func (p *planner) planTombstoneMerge() {
 	}
 }
 
+// selectFittingTombstoneFiles returns files unless their merge has failed. It then returns the smallest ones whose keys
+// certainly fit into one output, and at least one. The bound is too high to apply it to a first attempt.
+func (p *planner) selectFittingTombstoneFiles(files []*seguepb.TombstoneFile) []*seguepb.TombstoneFile {
+	// No version stores a key in less than 1/maxKeyCompression of its size.
+	const maxKeyCompression = 16
+	hasFailed := func(file *seguepb.TombstoneFile) bool { return p.Failures[file.GetFile().GetKey()].Count > 0 }
+	if !slices.ContainsFunc(files, hasFailed) {
+		return files
+	}
+	key := schema.FindPrimaryKey(p.Collection.GetSchema())
+	maxKeyBytes := uint64(cmp.Or(schema.NewColumn(key).Width, int(key.GetMaxLength()), math.MaxUint16))
+	boundKeyBytes := func(file *seguepb.TombstoneFile) uint64 {
+		return min(file.GetTombstoneCount()*maxKeyBytes, file.GetFile().GetSizeBytes()*maxKeyCompression)
+	}
+	sorted := slices.SortedStableFunc(slices.Values(files), func(left, right *seguepb.TombstoneFile) int {
+		return cmp.Compare(boundKeyBytes(left), boundKeyBytes(right))
+	})
+	var totalBytes uint64
+	for index, file := range sorted {
+		if totalBytes += boundKeyBytes(file); totalBytes > column.MaxDataBytes && index > 0 {
+			return sorted[:index]
+		}
+	}
+	return files
+}
+
 func (p *planner) addTombstoneMerge(trigger Trigger, files []*seguepb.TombstoneFile, keepAll bool) {
+	if fitting := p.selectFittingTombstoneFiles(files); len(fitting) < len(files) {
+		// A filtering merge of a part would be planned again and again.
+		if files, keepAll = fitting, true; len(files) < 2 && trigger != TriggerConversion {
+			return
+		}
+	}
 	segments := slices.DeleteFunc(slices.Clone(p.listSegments()), func(segment *seguepb.Segment) bool {
 		return len(ListTombstoneFiles(files, []*seguepb.Segment{segment})) == 0
 	})
