@@ -1268,6 +1268,8 @@ type ReplicaReport struct {
 	Lagging bool `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The replica serves, and still builds structures without which its reads cost more.
 	IsIncomplete bool `protobuf:"varint,11,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// With more rows, the replica's node would lack the memory to load its replicas after a restart.
+	IsAtRowLimit bool `protobuf:"varint,12,opt,name=is_at_row_limit,json=isAtRowLimit,proto3" json:"is_at_row_limit,omitempty"`
 	// Moving averages of the small reads per second, and of their execution time per second by the wall clock.
 	ReadRate  float32 `protobuf:"fixed32,20,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
 	ReadCores float32 `protobuf:"fixed32,21,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
@@ -1387,6 +1389,13 @@ func (x *ReplicaReport) GetLagging() bool {
 func (x *ReplicaReport) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsAtRowLimit() bool {
+	if x != nil {
+		return x.IsAtRowLimit
 	}
 	return false
 }
@@ -2151,6 +2160,8 @@ type CollectionRoute struct {
 	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
 	// A shard's compaction is far behind or its replicas lag, so proxies that have a leader refuse all writes.
 	Overloaded bool `protobuf:"varint,25,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The replicas of a shard report is_at_row_limit, so proxies that have a leader refuse all writes but deletes.
+	IsAtRowLimit bool `protobuf:"varint,26,opt,name=is_at_row_limit,json=isAtRowLimit,proto3" json:"is_at_row_limit,omitempty"`
 	// Set only within a proxy: the alias by which a client has named the collection.
 	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
 	// Set only within a proxy: the database whose name starts name, or empty for "default".
@@ -2236,6 +2247,13 @@ func (x *CollectionRoute) GetDamage() string {
 func (x *CollectionRoute) GetOverloaded() bool {
 	if x != nil {
 		return x.Overloaded
+	}
+	return false
+}
+
+func (x *CollectionRoute) GetIsAtRowLimit() bool {
+	if x != nil {
+		return x.IsAtRowLimit
 	}
 	return false
 }
@@ -3571,7 +3589,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"callCounts\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xcb\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xf2\x06\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -3584,7 +3602,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x17dead_row_counts_omitted\x18\t \x01(\bR\x14deadRowCountsOmitted\x12\x18\n" +
 	"\alagging\x18\n" +
 	" \x01(\bR\alagging\x12#\n" +
-	"\ris_incomplete\x18\v \x01(\bR\fisIncomplete\x12\x1b\n" +
+	"\ris_incomplete\x18\v \x01(\bR\fisIncomplete\x12%\n" +
+	"\x0fis_at_row_limit\x18\f \x01(\bR\fisAtRowLimit\x12\x1b\n" +
 	"\tread_rate\x18\x14 \x01(\x02R\breadRate\x12\x1d\n" +
 	"\n" +
 	"read_cores\x18\x15 \x01(\x02R\treadCores\x12\x1b\n" +
@@ -3672,7 +3691,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x0eDatabasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\xf7\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.segue.DatabaseR\x05value:\x028\x01\"\x9e\x03\n" +
 	"\x0fCollectionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\n" +
@@ -3684,7 +3703,8 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x19 \x01(\bR\n" +
-	"overloaded\x12\x14\n" +
+	"overloaded\x12%\n" +
+	"\x0fis_at_row_limit\x18\x1a \x01(\bR\fisAtRowLimit\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x1a\n" +
 	"\bdatabase\x18# \x01(\tR\bdatabase\x12/\n" +
 	"\x14clock_origin_unix_ms\x18( \x01(\x03R\x11clockOriginUnixMs\"Y\n" +
