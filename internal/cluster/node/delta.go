@@ -106,7 +106,8 @@ func CheckDirectiveSize(encoded *seguepb.NodeDirective) error {
 
 func encodeRoute(sent, route *seguepb.CollectionRoute) *seguepb.CollectionRoute {
 	if sent == nil || sent.GetCollection() != route.GetCollection() || sent.GetName() != route.GetName() ||
-		sent.GetDamage() != route.GetDamage() || sent.GetOverloaded() != route.GetOverloaded() {
+		sent.GetDamage() != route.GetDamage() || sent.GetOverloaded() != route.GetOverloaded() ||
+		sent.GetIsAtRowLimit() != route.GetIsAtRowLimit() {
 		return route
 	}
 	delta := &seguepb.CollectionRoute{BaseCollectionId: route.GetCollection().GetId()}
@@ -188,7 +189,7 @@ func decodeRoute(base, delta *seguepb.CollectionRoute) (*seguepb.CollectionRoute
 	}
 	return &seguepb.CollectionRoute{
 		Name: base.GetName(), Collection: base.GetCollection(), Shards: shards, Damage: base.GetDamage(),
-		Overloaded: base.GetOverloaded(),
+		Overloaded: base.GetOverloaded(), IsAtRowLimit: base.GetIsAtRowLimit(),
 	}, nil
 }
 

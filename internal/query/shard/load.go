@@ -35,6 +35,28 @@ const maxUnspilledReplayBytes = 16 << 20
 // segmentRowBytes is the memory of a segment's row in its deletes and its vector indexes.
 const segmentRowBytes = 5
 
+// EstimateLoadBytes returns the heap that a first load of the current rows retains, and the most that it takes beside that.
+func (r *Replica) EstimateLoadBytes() (retainedBytes, transientBytes int64) {
+	const lengthSumBytes = 8
+	view := r.view.Load()
+	if view == nil {
+		return 0, 0
+	}
+	rowBytes := int64(segmentRowBytes + keyindex.SetRowBytes)
+	for _, terms := range view.GetUnflushedPart().Terms {
+		if terms != nil {
+			rowBytes += lengthSumBytes
+		}
+	}
+	for index := range view.Parts {
+		retainedBytes += int64(view.Parts[index].RowCount) * rowBytes
+	}
+	for _, segment := range view.segments {
+		transientBytes = max(transientBytes, int64(segment.termBuildBytes))
+	}
+	return retainedBytes, transientBytes
+}
+
 // LoadManifest replaces the replica's segments with those of manifest, and indexes the unflushed
 // rows with the active codebooks of collection. Call it when either record changes; a record older
 // than the loaded one is ignored. Neither may be modified afterwards.

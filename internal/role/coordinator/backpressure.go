@@ -2,29 +2,49 @@ package coordinator
 
 import (
 	"slices"
+
+	"github.com/segue-db/segue/api/seguepb"
 )
 
-// isLaggingLocked reports whether the reads of shard are about to fail as stale: a replica lags, and no other one
-// serves without lag. One slow or paused replica therefore delays no write.
-func (s *scheduler) isLaggingLocked(shard *shardState) (hasLagging bool) {
-	for _, id := range s.replicas[shard.key] {
-		node := s.nodes[id]
-		if node == nil || !node.live {
-			continue
+// hasOnlyLimitedReplicasLocked reports whether a shard of collection has a replica for which isLimited holds, and no other
+// one that serves. One slow or paused replica therefore delays no write.
+func (s *scheduler) hasOnlyLimitedReplicasLocked(
+	collection *collectionState, isLimited func(*seguepb.ReplicaReport) bool,
+) bool {
+	return slices.ContainsFunc(collection.routedShards, func(shard *shardState) (hasLimited bool) {
+		for _, id := range s.replicas[shard.key] {
+			node := s.nodes[id]
+			if node == nil || !node.live {
+				continue
+			}
+			if report := node.replicas[shard.key]; isLimited(report) {
+				hasLimited = true
+			} else if report.GetServing() {
+				return false
+			}
 		}
-		if report := node.replicas[shard.key]; report.GetLagging() {
-			hasLagging = true
-		} else if report.GetServing() {
-			return false
-		}
+		return hasLimited
+	})
+}
+
+// isAtRowLimitLocked returns the next value of CollectionRoute.is_at_row_limit.
+func (s *scheduler) isAtRowLimitLocked(collection *collectionState) bool {
+	isAtLimit := s.hasOnlyLimitedReplicasLocked(collection, (*seguepb.ReplicaReport).GetIsAtRowLimit)
+	if isAtLimit && !collection.route.GetIsAtRowLimit() {
+		s.logger.Warn(
+			"refusing new rows, which the query nodes could not load after a restart",
+			"collection",
+			collection.name,
+		)
 	}
-	return hasLagging
+	return isAtLimit
 }
 
 // isOverloadedLocked returns the next value of CollectionRoute.overloaded.
 func (s *scheduler) isOverloadedLocked(collectionID uint64) bool {
 	collection := s.collections[collectionID]
-	isLagging := slices.ContainsFunc(collection.routedShards, s.isLaggingLocked)
+	// The reads of such a shard are about to fail as stale.
+	isLagging := s.hasOnlyLimitedReplicasLocked(collection, (*seguepb.ReplicaReport).GetLagging)
 	if isLagging && !collection.route.GetOverloaded() {
 		s.logger.Warn("refusing writes", "collection", collection.name, "replicas_lagging", true)
 	}

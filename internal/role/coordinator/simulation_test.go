@@ -196,6 +196,8 @@ type testNode struct {
 	delay time.Duration
 	// lagging marks each replica in the reports.
 	lagging bool
+	// isAtRowLimit does so too.
+	isAtRowLimit bool
 	// viewStartTimes describes the running iterations of each replica.
 	viewStartTimes map[uint64]time.Time
 	// neverLoads keeps new replicas from serving.
@@ -558,6 +560,7 @@ func (s *testStream) Recv() (*seguepb.NodeReport, error) {
 			ReadRate:          s.node.readRate,
 			ReadCores:         s.node.usedCores,
 			Lagging:           s.node.lagging,
+			IsAtRowLimit:      s.node.isAtRowLimit,
 			RunningIterations: listViews(s.node.viewStartTimes),
 			ServingRevision:   map[bool]uint64{true: 1}[s.node.isStale || s.node.isServing(key)],
 		})

@@ -43,7 +43,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		}
 	}
 	for _, route := range s.routing.GetCollections() {
-		if route.GetOverloaded() {
+		if route.GetOverloaded() || route.GetIsAtRowLimit() {
 			result.OverloadedCollections = append(result.OverloadedCollections, route.GetName())
 		}
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/chunk"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/format/record/recordv1"
@@ -303,24 +301,28 @@ func TestStoredRowsThatFitCauseNoBackpressure(t *testing.T) {
 		m.limitBytes.Store(10_000)
 		f.loadStoredRows()
 		require.False(f.t, f.getReplica().buildReport().GetLagging())
+		require.False(f.t, f.getReplica().buildReport().GetIsAtRowLimit())
 		require.Zero(f.t, m.refusedLogsCount.Load())
 	})
 }
 
-func TestKnownBugWritesContinueBeyondWhatARestartCanLoad(t *testing.T) {
-	var violation error
+func TestNewRowsAreRefusedBeforeARestartCannotLoadThem(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		manifest := f.loadStoredRows()
-		// The lower limit stands for growth by flushes, each of which needs less memory than a first load.
-		m.limitBytes.Store(1000)
-		f.assignManifest(manifest)
-		acceptsWrites := !f.getReplica().buildReport().GetLagging()
+		// Each lower limit stands for growth by flushes, each of which needs less memory than a first load.
+		limitBytes := int64(10_000)
+		for ; !f.getReplica().buildReport().GetIsAtRowLimit(); limitBytes = limitBytes * 9 / 10 {
+			require.Greater(f.t, limitBytes, int64(1000))
+			m.limitBytes.Store(limitBytes)
+			f.assignManifest(manifest)
+		}
+		require.False(f.t, f.getReplica().buildReport().GetLagging())
 		f.component.ApplyDirective(&seguepb.NodeDirective{})
 		f.assignManifest(manifest)
-		if report := f.getReplica().buildReport(); acceptsWrites && !report.GetServing() {
-			require.Contains(f.t, report.GetError(), memory.ErrExhausted.Error())
-			violation = errors.New("the node took writes, and cannot load its rows again: " + report.GetError())
-		}
+		f.requireRowCount(true, 100)
+
+		m.limitBytes.Store(1 << 30)
+		time.Sleep(time.Second)
+		require.False(f.t, f.getReplica().buildReport().GetIsAtRowLimit())
 	})
-	knownbug.ExpectFailure(t, "BUG-302", violation)
 }

@@ -36,6 +36,8 @@ const (
 	// A batch that keeps at most 1/minSpilledRatio of its size on the heap may take the memory of loads. The heap then
 	// grows little, because the log's owner soon refuses writes.
 	minSpilledRatio = 4
+	// The rest of maxLoadPercent is for the tombstones and the log of a load, and for writes that precede a refusal.
+	maxLoadPercent = 80
 )
 
 // errNoCapacity ends the Follow of a replica that cannot apply a batch, which releases its waiting records.
@@ -55,6 +57,8 @@ type unflushedLimiter struct {
 	dropIndexes func(cause error)
 	// isUrgent is set from a wait of urgencyDelay until the node is within its limit.
 	isUrgent atomic.Bool
+	// isAtRowLimit is set while the node could not load much more than its rows after a restart.
+	isAtRowLimit atomic.Bool
 	// changes wakes run.
 	changes chan struct{}
 	// unmeasuredBytes is the size of the records since the last measurement that found the node within its limit.
@@ -260,6 +264,8 @@ func (l *unflushedLimiter) applyLimits() (isNearLimit bool) {
 	if isNearLimit = totalBytes > limitBytes/4*3; isNearLimit {
 		l.flushLargestCollections(bytesByCollection, totalBytes-limitBytes/2)
 	}
+	isAtRowLimit := l.exceedsRowLimit(replicas)
+	hasRowLimitChanged := l.isAtRowLimit.Swap(isAtRowLimit) != isAtRowLimit
 	for key, held := range replicas {
 		isFull := held.awaitedBytes.Load() > 0 ||
 			totalBytes > limitBytes && held.shard.CountUnflushedBytes()*int64(len(replicas)) > limitBytes
@@ -268,12 +274,27 @@ func (l *unflushedLimiter) applyLimits() (isNearLimit bool) {
 			l.startFlush(key.collectionID)
 			l.refuseWrites(held.selector.Log)
 		}
-		if held.isFull.Swap(isFull) != isFull {
+		if held.isFull.Swap(isFull) != isFull || hasRowLimitChanged {
 			held.env.NotifyChange()
 		}
 		isNearLimit = isNearLimit || isFull
 	}
-	return isNearLimit
+	return isNearLimit || isAtRowLimit
+}
+
+// exceedsRowLimit reports whether the first loads of replicas would take more than maxLoadPercent of their heap. A
+// running node loads only each flush, so without this limit it would accept rows that it cannot load again.
+func (l *unflushedLimiter) exceedsRowLimit(replicas map[replicaKey]*replica) bool {
+	var totalBytes, maxTransientBytes int64
+	for _, held := range replicas {
+		retainedBytes, transientBytes := held.shard.EstimateLoadBytes()
+		totalBytes, maxTransientBytes = totalBytes+retainedBytes, max(maxTransientBytes, transientBytes)
+	}
+	return 100*float64(
+		totalBytes+maxTransientBytes,
+	) > maxLoadPercent*float64(
+		l.budget.GetHeapLimitBytes(memory.Essential),
+	)
 }
 
 // flushLargestCollections ensures that collections with at least excessBytes in total are being flushed.

@@ -105,8 +105,8 @@ func (s *Set) ReplaceMembers(members []Member, checkpoint *preempt.Checkpoint) (
 	return next, nil
 }
 
-// setRowBytes is the memory of a Set for each live row, rounded up.
-const setRowBytes = 7
+// SetRowBytes is the memory of a Set for each live row, rounded up.
+const SetRowBytes = 7
 
 // EstimateGrowthBytes returns the memory that ReplaceMembers takes, which is none while the hash table has room.
 func (s *Set) EstimateGrowthBytes(members []Member) int {
@@ -120,7 +120,7 @@ func (s *Set) EstimateGrowthBytes(members []Member) int {
 	if s.hasCapacity(addedRowCount, addedLiveRowCount) {
 		return 0
 	}
-	return liveRowCount * setRowBytes
+	return liveRowCount * SetRowBytes
 }
 
 // findSpan returns the index of member in spans, or -1.

@@ -105,6 +105,14 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 			request.Collection.GetName(),
 		)
 	}
+	if request.Collection.GetIsAtRowLimit() && request.Operation != record.Delete && w.directives.IsFresh() {
+		return milvusapi.WriteResult{}, milvusapi.NewError(
+			milvusapi.ErrUnavailable,
+			"no row was written: backpressure: the query nodes of collection %q lack the memory to load more rows; "+
+				"delete rows, or add memory or query nodes",
+			request.Collection.GetName(),
+		)
+	}
 	operation := newWriteOperation(w, request)
 	defer operation.releaseKeys()
 	finishWrite := operation.forgetContentAfterDelivery(ctx)
