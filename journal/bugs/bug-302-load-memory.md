@@ -39,3 +39,8 @@ A load may now fill 90% (`TestStoredRowsLoadWhenTheHeapHasNoCapacityForUnflushed
 reads its keys once per part (`TestTombstonesThatExceedTheBudgetAreAppliedInParts`). The merge no longer overlaps the decoding of the segments; that was not timed, and no cluster was restarted at this limit.
 
 [Another entry](bug-302-import-memory.md) covers the crashes in that tester's import.
+
+**Row limit.** Since 0.8.0, a node reports `is_at_row_limit` once its first loads would take 80% of the heap that loads may have: 12 bytes per stored or unflushed row, 8 more per term index, and the largest build of one.
+If every serving replica of a shard reports that, proxies refuse the collection's inserts and upserts. It differs from the withdrawn attempt in three ways. Its threshold is 72% of the usable memory instead of 32%, it counts no tombstones and no optional index, and it admits deletes.
+A node between 72% and 90% took rows before, without any index, and is now refused them. Coordinators and proxies of earlier releases ignore the report. `TestNewRowsAreRefusedBeforeARestartCannotLoadThem` replaces the expected failure;
+`TestRouteIsAtTheRowLimitOnlyWhileEveryReplicaOfAShardIs` and `TestCollectionAtTheRowLimitAcceptsOnlyDeletes` cover the rest of the path.

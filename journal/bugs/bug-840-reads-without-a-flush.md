@@ -17,3 +17,10 @@ If that does not fit, it is repeated with the manifest of a later flush, which l
 
 **Remaining.** Writes are acknowledged before a replica has them, so a burst can exceed its heap: with 18 such upserts and nodes of 600 MiB, reads still failed
 (`TestKnownBugAcceptedWritesBeyondTheHeapFailReadsUntilAFlush`). Rows that consist mostly of strings still need room for a copy. A full fix needs unflushed rows on disk, or credits from the replicas. Neither was built.
+
+**Spilled rows.** Since 0.8.0, a replica that has waited for a second moves its large vector columns and columns of variable width to [the cache disk](../search/memory-per-row.md#unflushed-rows), and so does a load.
+With query nodes of 600 MiB, paused during 20 upserts of 24 MB and without a flush, a Strong count failed on 0.7.0's code (text, 1 run). It is now right for text and for vectors, with under 20 MiB of anonymous memory.
+The first version failed for vectors: a batch fitted while it was awaited and was refused again with the copies of its read, which restarted the second. The wait now belongs to the batch's sequence.
+
+The tests are `TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush`, which replaces the expected failure above, `TestBatchThatIsRefusedAgainAfterEachWaitIsSpilled` and `internal/query/shard/spill_linux_test.go`.
+Keys, numbers, codes and growing term indexes stay on the heap, so a burst of those still fails reads until a flush (`TestKnownBugAcceptedKeysBeyondTheHeapFailReadsUntilAFlush`).

@@ -1,4 +1,4 @@
-# BUG-842: inserts of text ended query nodes (partly fixed)
+# BUG-842: inserts of text ended query nodes
 
 **Finder.** An independent tester (a model) of large log chunks.
 
@@ -21,3 +21,6 @@ Without the estimate, one peak would limit the columns to 16 MiB until a restart
 
 **Cost.** A column's unused capacity can be half of its size instead of a quarter. Backpressure refused 0 to 5 of 24 inserts at 1 GiB and more, and 12 of 24 at 600 MiB. Throughput was not measured.
 With a paused bucket, nodes of 1 GiB answered after 140 MB of text and [did not](bug-840-reads-without-a-flush.md) after 196 MB, both before and after the fix.
+
+**Without the estimate.** Since 0.8.0, growth above 16 MiB needs unused `RLIMIT_DATA`, and otherwise the columns move to [the cache disk](../search/memory-per-row.md#unflushed-rows) at once. Only string keys, or a full disk, then wait for a flush.
+`TestFragmentedHeapDoesNotGrowBeyondTheDataLimit` is the former expected failure, and `TestColumnGrowthAndLoadsBeyondTheDataLimitUseTheCacheDisk` is new. The two tests of the waits now run without a cache disk.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/memory"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/query/shard"
@@ -100,6 +102,22 @@ func TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush(t *testing.T) {
 		require.False(f.t, f.getReplica().shard.IsSpilled())
 		require.False(f.t, f.getReplica().buildReport().GetLagging())
 	})
+}
+
+func TestKnownBugAcceptedKeysBeyondTheHeapFailReadsUntilAFlush(t *testing.T) {
+	var violation error
+	runWithMemory(t, func(f *fixture, m *testMemory) {
+		f.appendLargeChunk(record.Insert, 0)
+		f.assignManifest(f.updateManifest(func(*seguepb.Manifest) {}))
+		f.requireRowCount(true, largeRowCount)
+		m.heapBytes.Store(f.component.budget.GetHeapLimitBytes(memory.Required))
+		f.appendLargeChunk(record.Insert, largeRowCount)
+		time.Sleep(time.Minute)
+		if response := f.countRows(false); response.GetError() != 0 {
+			violation = fmt.Errorf("a read without a flush failed with %s", response.GetError())
+		}
+	})
+	knownbug.ExpectFailure(t, "BUG-840", violation)
 }
 
 func TestBatchThatIsRefusedAgainAfterEachWaitIsSpilled(t *testing.T) {
