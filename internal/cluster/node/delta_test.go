@@ -52,6 +52,8 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 					Name:       route.Name,
 					Collection: route.Collection,
 					Shards:     append([]*seguepb.ShardRoute(nil), route.Shards...),
+
+					IsAtRowLimit: step/50%2 == 0,
 				}
 				route.Shards[random.IntN(shardCount)] = &seguepb.ShardRoute{Addresses: []string{fmt.Sprint(step)}}
 			}
@@ -102,7 +104,7 @@ func TestDirectivesSurviveDeltaEncoding(t *testing.T) {
 func TestDeltaEncodingCoversEveryField(t *testing.T) {
 	for message, expectedCount := range map[protoreflect.ProtoMessage]int{
 		&seguepb.NodeDirective{}: 19, &seguepb.ReplicaAssignment{}: 9,
-		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 7,
+		&seguepb.Routing{}: 5, &seguepb.CollectionRoute{}: 8,
 	} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for _, unsentName := range []protoreflect.Name{"alias", "database", "name_loss_unix_ms", "clock_origin_unix_ms"} {
