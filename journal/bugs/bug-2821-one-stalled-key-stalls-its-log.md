@@ -8,8 +8,14 @@
 
 The test showed a second key with that effect. The stored end replaces a slow [copy](../log/chunk-copies.md), but `checkUnacknowledgedChunks` first reads the copy's key to rule out a claim, and that GET waits for the same server.
 
-**Open. Left to try.** Accept two copies under other prefixes in place of a slow chunk, and continue. Claims already stop a successor from fencing at a sequence that has a copy, once all nodes run 0.6.0 or later. Readers, recovery and trimming would have to look for the further copy.
-A stalled copy also needs a claim that is stored under more than one key.
+**Open.** These options were examined by reading, and none was built. An acknowledgement must exclude a successor's fence and reveal a loss. Today that takes the chunk's key *and* its copy's key, so any one stalled key blocks it.
+
+| Option | Verdict |
+| --- | --- |
+| A second key for claims, of which the owner reads either | It fixes only a stalled copy. With 20 servers and a chunk every 64 ms, a log then meets the stalled one after 1.3 s instead of 0.6 s. Each takeover would wait for one more key. |
+| Acknowledge on two copies, and write later chunks past the gap | After a crash of the owner, every release finds a missing chunk below the listed end, and refuses the log until a repair. |
+| Acknowledge on two copies, and write only copies until the gap is filled | Released successors would restore them. But the first copy's key is the only one that they claim, so the log stalls again after 20 chunks on average. Chunks above 512 KiB have no copy. |
+| Any two of three keys, for chunks, claims and fences alike | It would work. It changes what is acknowledged, and every reader's search for the end, so it needs a new generation. The stored end and the trim point are single keys too. |
 
 **Test.** `TestKnownBugOneStalledKeyStallsItsLog` is an expected failure. Each request for the key of one chunk, or of its copy, stalls for 6 s, and two appends then take 6 s. It also requires that they succeed and are stored once.
 `TestStalledKeyOfAnotherLogDelaysNoAppend` passes the same check with a key that the log does not use.

@@ -19,7 +19,7 @@ If the second entry fails, or takes over 500 ms, the successor proceeds once a p
 Replacing the predecessor's entry early stays wrong: a new etcd could take over while it still renews.
 
 **Tests.** `TestBucketOutageAtAnyStepOfAHandoverStopsNoRead` begins the outage at each of 16 round trips. `TestInheritedKeyRenewsNoLeaseAfterAnotherOwnerHasChangedIt` and `TestNextLogOwnerIsListedBesideItsPredecessorUntilAnOwnerReplacesBoth` check the rules.
-`bucket_outage_after_log_handover_stops_reads.py` passes with both of its triggers.
+The tester's script, on real processes, passes with both of its triggers.
 
 **Cost.** Three GETs and one PUT per handover. On simulated time, they add nothing to its write stall. Logs that move together retry their swaps of the one list, for at most 500 ms and a probe.
 

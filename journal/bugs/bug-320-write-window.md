@@ -49,3 +49,6 @@ One log on a store of 20 MiB/s got 40, 64, 64 and 64 concurrent inserts of 3 MiB
 
 **Remains.** The log has no share of the bandwidth, so one chunk can take seconds beside the flushes, and the log's backpressure applies to writes of every size. A write that first reads, such as a delete by filter,
 must wait for every earlier write.
+
+**Left to try.** Chunks are acknowledged in order, so a small write can pass a large chunk only at an earlier sequence. The owner could upload the parts of a large chunk for a sequence k ahead, commit small chunks meanwhile, pad the unused sequences, and then complete the upload.
+That divides the wait by k + 1, and costs up to k round trips per large chunk. It needs a store interface for staged uploads, and was not built.

@@ -31,6 +31,7 @@ flushed chunks, so the owner refused, and the trim point's repair waited 5 minut
 a batched one rules a request out only with `CONFLICT`, which an owner that lacks IDs never sends (`TestNoLookupRulesOutALostRequest`). But `seguectl repair` saw only unflushed chunks. For a flushed chunk or an archive it reported no damage,
 and the operator had to wait 5 minutes. It now lists those objects, and `--yes` gives their IDs up (`TestRepairEndsTheRefusalOfResendableRequests`, `TestRepairEndsTheRefusalOfWritesAfterTheLossOfRequestIDs`).
 
-Counting the 5 minutes from the lost chunk's own time would often end the refusal at once, but the store's interface returns no time.
+Counting the 5 minutes from the lost chunk's own time would often end the refusal at once, but chunks have no time. A listing's `LastModified` of the next chunk and of the new fence would give one without a new format.
+That was examined, and not built. A chunk that is a second old and one that is an hour old differ only by that wall clock, so a jump of the store's clock would apply a resend twice. It also shortens nothing after a crash under load, when the chunks without a checkpoint are seconds old.
 
 **What remains.** The loss of both copies, and of the one copy that a leader of d58eb88 writes. The requests of a chunk that a repair has replaced with a fence count as new.

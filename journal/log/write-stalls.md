@@ -62,3 +62,5 @@ The full `headline`, and the saturated cluster, were not run with these changes.
   By the code, its tokens conflict, its lookups leave their batches, and the proxies shed writes, which the clients retry after a backoff.
 - With `--faults --query-nodes 3 --replicas 3 --baseline 20s --until finalized`, one run stalled for 4.5 s, against the 4 s that `failure` allows. It had 64 retries, and no wrong answer.
 - Indexing the copy takes time in proportion to its IDs. Logs far above 500 writes/s were not measured.
+- A standby that follows each log was considered for crashes, and not built. With 24 writers and a store of 20 ms, one `kill -9` stalled writes for 1.45 s, and the earlier rate of 230 writes/s was back in the third second. None failed.
+  The 8,271 IDs loaded in 0.4 s, within the 1.1 s for which the successor must outlast the lease anyway. Far larger tables were not measured.

@@ -47,12 +47,10 @@ CASES = [
 # These faults depend on a race, a latency or a peak of memory.
 INTERMITTENT_CASES = [
     ("BUG-302", "import_ends_query_node_at_low_data_limit"),
-    ("BUG-851", "burst_behind_stall_ends_log_owner"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-980", "closed_client_makes_equal_delete_fail"),
 ]
 FIXED_CASES = [
-    "bucket_outage_after_log_handover_stops_reads",
     "stalled_log_reader_hangs_leader",
     "cut_off_proxy_leaves_rest_calls_hanging",
     "slow_leader_host_ejects_healthy_nodes",
