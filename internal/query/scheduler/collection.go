@@ -44,6 +44,8 @@ type account struct {
 	lane, class Class
 	// cost is the processor time of the task so far.
 	cost time.Duration
+	// blockedTime is the duration of the waits of RunBlocking.
+	blockedTime time.Duration
 }
 
 // chargeTime limits duration, because a task yields within about one slice unless its thread was descheduled.

@@ -159,7 +159,8 @@ func (s *Scheduler) takeTaskLocked() *Task {
 // finishTaskLocked records the end of a task, and forgets its collection if that has no other.
 func (s *Scheduler) finishTaskLocked(finished account) (wasLast bool) {
 	collection := finished.collection
-	collection.waiting[finished.class].recordCost(finished.cost)
+	// A slot has suspendedTasksPerSlot waits at a time, so a slow device can limit its rate before the processor does.
+	collection.waiting[finished.class].recordCost(max(finished.cost, finished.blockedTime/suspendedTasksPerSlot))
 	if collection.taskCount--; collection.taskCount > 0 {
 		return false
 	}

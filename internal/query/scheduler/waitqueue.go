@@ -19,7 +19,7 @@ type waitQueue struct {
 	head  int
 	// backlogAge is the processor time of the class's tasks since the queue was last empty.
 	backlogAge time.Duration
-	// meanCost is the moving average of the processor time of the finished tasks.
+	// meanCost is the moving average of the time for which the finished tasks have kept a slot from starting another.
 	meanCost time.Duration
 }
 

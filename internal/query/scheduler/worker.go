@@ -181,6 +181,7 @@ func (t *Task) RunBlocking(wait func()) {
 	s.mutex.Unlock()
 	w.endSlice()
 	wait()
+	t.account.blockedTime += s.ReadClock() - suspendTime
 	s.mutex.Lock()
 	collection.suspended = append(collection.suspended, t)
 	s.mutex.Unlock()
