@@ -218,6 +218,35 @@ The simulation restarts one of 8 proxies at round trips of 30 to 400 ms, with an
 
 The [next run](../measurements/250-million-rows.md#second-run) refused no read in its restart, but no proxy started while reads were slow.
 
+## Forty seeds, and strong reads
+
+The simulations had one seed and no strong reads ([BUG-2843](../bugs/bug-2843-simulations-pass-by-their-seed.md)). They now run seeds 1 to 40, and every 50th read is strong. A node gives both classes equal time.
+No strong read was refused, but they take up to 40% of the capacity, and five tests failed: 29 seeds of the lasting overload, and 11 of the others. No bound was changed.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| Answers after 1 to 3 s at 1.02 times the capacity | A sustained overload ended at a small dip of the queue. The next excess started a new burst, and was suspended. | After 9 s, only the halving of the queue starts a new period. |
+| Answers after 9 s and timeouts at 10 times the capacity | Refusals by the limit of 5 s did not count as an overload, so later excess was suspended behind that queue. Then 18,000 suspended reads gave one proxy 550 turns, and the other's queue took 10 s. | Such a refusal makes the overload sustained, and suspended reads count for the turns only up to 5 s of them. The second change alone left 9 failing seeds in a variant, and the first 18. |
+| A p99 of 145 ms at 1.8 times the capacity | One proxy detected steep growth a window earlier, and gave up its share. The other's ratio fell below the threshold, and it kept a queue of 0.1 s. | The windows since the start of the growth also count together. |
+| Up to 2,825 failed retries after a surge | A proxy had detected steep growth, but its reads became slow before it detected the surge. It refused its suspended reads after 9 s, too late for a retry. | Slow reads do not keep steep growth from becoming a surge. |
+| One failed retry | Two reads with one slot replaced each other's hash at every attempt. | A hash has two slots. |
+| 33 refusals in a restarted proxy | Its first window began when the process did, so its rate seemed to be 3 reads/s. | A window in which a read has started without a wait gives no estimate. |
+| 150 ms at the start of a surge | 148 reads had started before the verdict. | No extra turns in the two windows before it. |
+
+**What failed.** A steep proxy that had lost its share got it back by a higher limit, or by counting its suspended reads. Both made slight overloads slow, in 23 and 5 seeds. Withholding the extra turns at any ratio above 2
+refused reads of a restarted proxy in 27 seeds, and in 2 of 160 once the ratio also had to exceed the usual rate: the proxy lost its share, which confirmed the suspicion. So it applies only while the limit is not lowered.
+
+The changes were chosen on seeds 1 to 40, and the last of them on the others too. Failing seeds among 41 to 200:
+
+| Test | Before | After |
+| --- | --- | --- |
+| `TestSurgeOfUnderTwiceTheCapacityKeepsItsLatency` | 19 | 3 |
+| `TestSlightOverloadAfterASurgeFailsNoRetriedRead` | 23 | 2 |
+| `TestStallOrBurstOfSecondsRefusesNoRead` | 3 | 2 |
+| `TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead` | 1 | 0 |
+
+So **the bounds still fail for 1 to 2% of other seeds.** Among 41 to 80, `TestBurstOfEightSecondsRefusesNoRead` also failed once, and no other test did. Each proxy decides by the ratio of its own share. A verdict that the query nodes pass on to all proxies would remove that cause, and was not built.
+
 ## Limits
 
 - A proxy that cannot even refuse as fast as reads arrive delays all of them in its sockets. With 2 processors on a saturated host, 4 times the capacity delayed strong reads by 3.3 s before the deferral, and by 6.2 s with it (one run each).
@@ -234,7 +263,7 @@ The [next run](../measurements/250-million-rows.md#second-run) refused no read i
 A proxy has one queue for each collection's light reads, strong reads and scans. Each limits its running reads. The others wait, before they cost any ranking or call.
 
 - The limit starts at 64. It rises while reads wait, and falls, to at least 8, while the query nodes report queues that never empty. It also returns to 64 while reads that have their turn wait for one of the proxy's cores.
-- One more read runs for every 4 that wait, up to 4 times the square root of their number, so the proxy with the longest queue gets the largest share of the nodes.
+- One more read runs for every 4 that wait, up to 4 times the square root of their number, so the proxy with the longest queue gets the largest share of the nodes. That pauses while a surge awaits its verdict.
 - A read that has no replica to ask, or whose last one has been silent for 1 s, does not count.
 - After a queue has been nonempty for 100 ms, its calls are hedged only if their node has been silent for 250 ms.
 
@@ -245,12 +274,12 @@ A proxy has one queue for each collection's light reads, strong reads and scans.
 | *Steep* growth: new reads arrive at clearly over 1.4 times the rate of the answers, for at least 75 ms, while the queue takes under 0.2 s | The queue is cut to half of the limit until the ratio is below 1.3. The rest is excess, and the other answers stay fast. |
 
 Excess reads are *suspended*. They return to the queue, in the order of arrival, when it has clearly shrunk. They are refused, with all further excess, if the overload is *sustained*: the queue has grown for 9 s,
-new reads arrive at clearly over twice the rate of the answers and twice the usual rate (a *surge*), the collection has half of `--max-concurrent-reads`, or the connection has 3,072 calls. A read whose timeout ends before those 9 s waits in order instead.
+new reads arrive at clearly over twice the rate of the answers and twice the usual rate (a *surge*), the collection has half of `--max-concurrent-reads`, the queue takes over 5 s, or the connection has 3,072 calls. A read whose timeout ends before those 9 s waits in order instead.
 
 A proxy recognizes the retry of a refused read by its query vectors or its filter. It does not count as a new read, and is *deferred* instead of refused: new reads overtake it for 2 s, or for a quarter of its timeout.
 An overload of a few seconds thus delays only its excess, and fails no read of an SDK. Any read is refused if the queue takes over 5 s or 3/4 of its timeout, or at the proxy's fixed limits.
 
-A surge is not detected if reads already wait for over 100 ms on the nodes, as slow scans do, or run for over 300 ms (100 ms in a new queue).
+Steep growth and surges do not start if reads already wait for over 100 ms on the nodes, as slow scans do, or run for over 300 ms (100 ms in a new queue).
 
 ### A query node's queues
 

@@ -34,6 +34,14 @@ func (o *overload) hasEnded(readCount int, now time.Duration) bool {
 	return time.Duration(readCount)*(elapsed+overloadEndDelay) <= time.Duration(o.excessReadCount)*elapsed
 }
 
+// recordEnd starts a new period, unless this one is too long for a burst. Its queue can still be almost as long, and
+// recordLength then starts the next.
+func (o *overload) recordEnd(now time.Duration) {
+	if o.isActive, o.isSustained = false, false; now-o.startTime <= maxBurstDuration {
+		o.startTime, o.peakReadCount = now, 0
+	}
+}
+
 func (o *overload) canSuspend(ticket *queueTicket) bool {
 	return ticket.deadline >= o.startTime+maxBurstDuration+minResumeTime
 }

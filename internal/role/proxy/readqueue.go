@@ -79,7 +79,7 @@ func (q *readQueue) addRead(
 		q.rates.countArrival()
 	}
 	if !q.overload.isActive && q.waiting.Len() == 0 && q.runningCount < q.limit.getCount() {
-		q.overload.startTime = now
+		q.overload.startTime, q.rates.current.wasEmpty = now, true
 		q.runningCount++
 		ticket.state = ticketRunning
 		return false, nil
@@ -105,7 +105,12 @@ func (q *readQueue) addRead(
 	case q.overload.canSuspend(ticket):
 		target, precedingCount = &q.suspended, 0
 	}
-	if q.rates.estimateWaitTime(precedingCount) > min(maxQueueWait, timeout*3/4-deferral) {
+	if waitTime := q.rates.estimateWaitTime(precedingCount); waitTime > min(maxQueueWait, timeout*3/4-deferral) {
+		if waitTime > maxQueueWait {
+			// A read that is suspended behind such a queue would time out.
+			q.overload.recordExcess(q.getReadCountLocked(), now)
+			q.overload.isSustained = true
+		}
 		return false, errQueueTooLong
 	}
 	q.backlogStart.CompareAndSwap(0, int64(max(now, 1)))
@@ -143,7 +148,8 @@ func (q *readQueue) updateOverloadLocked(now time.Duration) {
 	switch o := &q.overload; {
 	case !o.isActive:
 	case o.hasEnded(q.getReadCountLocked(), now):
-		*o, q.maxReadCount = overload{startTime: now}, 0
+		o.recordEnd(now)
+		q.maxReadCount = 0
 		if q.suspended.Len() > 0 {
 			// The resumed reads change this proxy's share of the nodes.
 			q.rates = rateMeter{startTime: now, usualRate: q.rates.usualRate}
@@ -194,9 +200,15 @@ func (q *readQueue) shortenLocked(now time.Duration) {
 
 // getTurnCountLocked returns the number of reads that may run. In steep growth, the nodes' queues must stay short too.
 func (q *readQueue) getTurnCountLocked() int {
+	// With a lowered limit alone, this proxy would lose its share of the nodes, and so confirm the suspicion.
+	if q.rates.isSurgeSuspected() && q.limit.offset >= 0 {
+		return q.limit.getCount()
+	}
 	waitingCount := q.waiting.Len()
-	if !q.rates.isSteep {
-		waitingCount += q.suspended.Len()
+	if suspendedCount := q.suspended.Len(); suspendedCount > 0 && !q.rates.isSteep {
+		// No queue is longer than maxQueueWait. More turns would starve a proxy that has refused its own excess.
+		waitTime := max(q.rates.estimateWaitTime(suspendedCount), maxQueueWait)
+		waitingCount += int(float64(suspendedCount) * maxQueueWait.Seconds() / waitTime.Seconds())
 	}
 	return q.limit.getCount() + min(
 		waitingCount/waitingReadsPerTurn,

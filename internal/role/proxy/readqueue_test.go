@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -23,214 +22,260 @@ func assertGoodput(t *testing.T, s *simulation, period *simulatedPeriod, duratio
 }
 
 func TestSurgeOverSixShardsKeepsItsGoodputAndLatencyFromItsStart(t *testing.T) {
-	for _, capacity := range []float64{5000, 20_000} {
-		s := newSimulation(t, 2, 6, capacity)
-		s.runFor(time.Second, 0.4)
-		onset := s.runFor(100*time.Millisecond, 3)
-		surge := s.runFor(10*time.Second, 3)
-		s.runFor(100*time.Millisecond, 0.5)
-		assert.Zero(t, s.runFor(time.Second, 0.5).refusalCount)
-		assertGoodput(t, s, surge, 10*time.Second)
-		assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
-		assert.Less(t, onset.getLatency(1), 250*time.Millisecond)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, capacity := range []float64{5000, 20_000} {
+			s := newSimulation(t, seed, 2, 6, capacity)
+			s.runFor(time.Second, 0.4)
+			onset := s.runFor(100*time.Millisecond, 3)
+			surge := s.runFor(10*time.Second, 3)
+			s.runFor(100*time.Millisecond, 0.5)
+			assert.Zero(t, s.runFor(time.Second, 0.5).refusalCount)
+			assertGoodput(t, s, surge, 10*time.Second)
+			assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
+			assert.Less(t, onset.getLatency(1), 250*time.Millisecond)
+		}
+	})
 }
 
 // A closed loop can underestimate the capacity by a third, so that 3 times its rate is under twice the real one.
 func TestSurgeOfUnderTwiceTheCapacityKeepsItsLatency(t *testing.T) {
-	s := newSimulation(t, 2, 2, 6000)
-	s.runFor(time.Second, 0.4)
-	surge := s.runFor(10*time.Second, 1.8)
-	s.runFor(time.Second, 0.5)
-	assertGoodput(t, s, surge, 10*time.Second)
-	assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 2, 6000)
+		s.runFor(time.Second, 0.4)
+		surge := s.runFor(10*time.Second, 1.8)
+		s.runFor(time.Second, 0.5)
+		assertGoodput(t, s, surge, 10*time.Second)
+		assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
+	})
 }
 
 func TestBacklogOfTheStartOfASurgeIsRefused(t *testing.T) {
-	s := newSimulation(t, 1, 2, 2000)
-	s.runFor(time.Second, 0.4)
-	onset := s.runFor(time.Second, 5)
-	s.runFor(time.Second, 0)
-	assert.Less(t, onset.getLatency(1), 150*time.Millisecond)
-	assert.Equal(t, onset.refusalCount, onset.failureCount, "each read is answered or refused")
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 1, 2, 2000)
+		s.runFor(time.Second, 0.4)
+		onset := s.runFor(time.Second, 5)
+		s.runFor(time.Second, 0)
+		assert.Less(t, onset.getLatency(1), 150*time.Millisecond)
+		assert.Equal(t, onset.refusalCount, onset.failureCount, "each read is answered or refused")
+	})
 }
 
 // The refusal of thousands of suspended reads at once delays the other calls of their clients.
 func TestSurgeAboveTheUsualRateIsRefusedAsSoonAsItIsMeasured(t *testing.T) {
-	s := newSimulation(t, 2, 2, 10_000)
-	s.runFor(5*time.Second, 0.95)
-	assert.True(t, s.runFor(150*time.Millisecond, 3).hasSurge)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 2, 10_000)
+		s.runFor(5*time.Second, 0.95)
+		assert.True(t, s.runFor(150*time.Millisecond, 3).hasSurge)
+	})
 }
 
 func TestLossOfMostOfTheCapacityForSecondsIsNoSurge(t *testing.T) {
-	s := newSimulation(t, 2, 6, 10_000)
-	s.runFor(3*time.Second, 0.8)
-	s.getSpeed = func(int) float64 { return 0.2 }
-	assert.False(t, s.runFor(2*time.Second, 0.8).hasSurge)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 10_000)
+		s.runFor(3*time.Second, 0.8)
+		s.getSpeed = func(int) float64 { return 0.2 }
+		assert.False(t, s.runFor(2*time.Second, 0.8).hasSurge)
+	})
 }
 
 func TestSlightOverloadHasABoundedDelay(t *testing.T) {
-	for _, loadFactor := range []float64{1.02, 1.06, 1.12, 1.24, 1.4, 1.6} {
-		s := newSimulation(t, 2, 2, 5000)
-		overload := s.runFor(20*time.Second, loadFactor)
-		s.runFor(time.Second, 0)
-		assert.Less(t, overload.getLatency(1), 600*time.Millisecond, "loadFactor %g", loadFactor)
-		assertGoodput(t, s, overload, 20*time.Second)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, loadFactor := range []float64{1.02, 1.06, 1.12, 1.24, 1.4, 1.6} {
+			s := newSimulation(t, seed, 2, 2, 5000)
+			overload := s.runFor(20*time.Second, loadFactor)
+			s.runFor(time.Second, 0)
+			assert.Less(t, overload.getLatency(1), 600*time.Millisecond, "loadFactor %g", loadFactor)
+			assertGoodput(t, s, overload, 20*time.Second)
+		}
+	})
+}
+
+// At 20 times the capacity, the strong reads alone need 40% of it.
+func TestSevereOverloadRefusesNoStrongRead(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, loadFactor := range []float64{5, 10, 20} {
+			s := newSimulation(t, seed, 2, 2, 1000)
+			s.runFor(2*time.Second, 0.5)
+			overload := s.runFor(15*time.Second, loadFactor)
+			s.runFor(simulatedTimeout, 0)
+			assert.Positive(t, overload.refusalCount, "loadFactor %g", loadFactor)
+			assert.Zero(t, s.strongErrorCount, "loadFactor %g", loadFactor)
+		}
+	})
 }
 
 // New reads overtake the deferred retries, so only the excess is slow.
 func TestOverloadOfSecondsFailsNoRetriedReadAndDelaysOnlyItsExcess(t *testing.T) {
-	for _, testCase := range []struct {
-		duration   time.Duration
-		loadFactor float64
-	}{{4 * time.Second, 1.5}, {2 * time.Second, 3}, {10 * time.Second, 1.15}} {
-		s := newSimulation(t, 2, 6, 2000)
-		s.hasRetries = true
-		s.runFor(time.Second, 0.8)
-		overload, recovery := s.runFor(testCase.duration, testCase.loadFactor), s.runFor(25*time.Second, 0.8)
-		s.runFor(time.Second, 0)
-		assert.Zero(t, overload.failureCount+recovery.failureCount, "%+v", testCase)
-		assert.Less(t, overload.getLatency(0.6/testCase.loadFactor), 600*time.Millisecond, "%+v", testCase)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, testCase := range []struct {
+			duration   time.Duration
+			loadFactor float64
+		}{{4 * time.Second, 1.5}, {2 * time.Second, 3}, {10 * time.Second, 1.15}} {
+			s := newSimulation(t, seed, 2, 6, 2000)
+			s.hasRetries = true
+			s.runFor(time.Second, 0.8)
+			overload, recovery := s.runFor(testCase.duration, testCase.loadFactor), s.runFor(25*time.Second, 0.8)
+			s.runFor(time.Second, 0)
+			assert.Zero(t, overload.failureCount+recovery.failureCount, "%+v", testCase)
+			assert.Less(t, overload.getLatency(0.6/testCase.loadFactor), 600*time.Millisecond, "%+v", testCase)
+		}
+	})
 }
 
 func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T) {
-	for _, testCase := range []struct {
-		proxyCount, nodeCount int
-		capacity              float64
-		roundTripTime         time.Duration
-	}{{1, 2, 100, time.Millisecond}, {1, 2, 20_000, 40 * time.Millisecond}, {20, 15, 5000, 4 * time.Millisecond}} {
-		for _, loadFactor := range []float64{1.3, 3} {
-			s := newSimulation(t, testCase.proxyCount, testCase.nodeCount, testCase.capacity)
-			s.roundTripTime, s.hasRetries = testCase.roundTripTime, true
-			s.runFor(2*time.Second, loadFactor)
-			duration := time.Duration(40_000/s.capacity) * time.Second
-			assertGoodput(t, s, s.runFor(duration, loadFactor), duration)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, testCase := range []struct {
+			proxyCount, nodeCount int
+			capacity              float64
+			roundTripTime         time.Duration
+		}{{1, 2, 100, time.Millisecond}, {1, 2, 20_000, 40 * time.Millisecond}, {20, 15, 5000, 4 * time.Millisecond}} {
+			for _, loadFactor := range []float64{1.3, 3} {
+				s := newSimulation(t, seed, testCase.proxyCount, testCase.nodeCount, testCase.capacity)
+				s.roundTripTime, s.hasRetries = testCase.roundTripTime, true
+				s.runFor(2*time.Second, loadFactor)
+				duration := time.Duration(40_000/s.capacity) * time.Second
+				assertGoodput(t, s, s.runFor(duration, loadFactor), duration)
+			}
 		}
-	}
+	})
 }
 
 func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
-	for _, period := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
-		for _, loadFactor := range []float64{1.2, 3} {
-			s := newSimulation(t, 2, 15, 2000)
-			s.descheduleNodes(period)
-			assertGoodput(t, s, s.runFor(10*time.Second, loadFactor), 10*time.Second)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, period := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
+			for _, loadFactor := range []float64{1.2, 3} {
+				s := newSimulation(t, seed, 2, 15, 2000)
+				s.descheduleNodes(period)
+				assertGoodput(t, s, s.runFor(10*time.Second, loadFactor), 10*time.Second)
+			}
 		}
-	}
+	})
 }
 
 func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 2000)
-	periods := []*simulatedPeriod{
-		s.runFor(time.Second, 0.8),
-		s.runFor(4*time.Second, 1.5),
-		s.runFor(12*time.Second, 0.8),
-	}
-	for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
-		s.getSpeed = func(int) float64 { return 0 }
-		periods = append(periods, s.runFor(stall, 0.8))
-		s.getSpeed = func(int) float64 { return 1 }
-		periods = append(periods, s.runFor(5*stall, 0.8))
-	}
-	// A descheduled client sends the reads of one second at once.
-	periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
-	s.runFor(time.Second, 0)
-	for index, period := range periods {
-		assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 2000)
+		periods := []*simulatedPeriod{
+			s.runFor(time.Second, 0.8),
+			s.runFor(4*time.Second, 1.5),
+			s.runFor(12*time.Second, 0.8),
+		}
+		for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
+			s.getSpeed = func(int) float64 { return 0 }
+			periods = append(periods, s.runFor(stall, 0.8))
+			s.getSpeed = func(int) float64 { return 1 }
+			periods = append(periods, s.runFor(5*stall, 0.8))
+		}
+		// A descheduled client sends the reads of one second at once.
+		periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
+		s.runFor(time.Second, 0)
+		for index, period := range periods {
+			assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
+		}
+	})
 }
 
 func TestBurstOfEightSecondsRefusesNoRead(t *testing.T) {
-	for _, capacity := range []float64{200, 2000, 10_000} {
-		s := newSimulation(t, 2, 6, capacity)
-		s.runFor(time.Second, 0.8)
-		burst, recovery := s.runFor(8*time.Second, 1.3), s.runFor(15*time.Second, 0.8)
-		s.runFor(time.Second, 0)
-		assert.Zero(
-			t,
-			burst.refusalCount+burst.failureCount+recovery.refusalCount+recovery.failureCount,
-			"capacity %g",
-			capacity,
-		)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, capacity := range []float64{200, 2000, 10_000} {
+			s := newSimulation(t, seed, 2, 6, capacity)
+			s.runFor(time.Second, 0.8)
+			burst, recovery := s.runFor(8*time.Second, 1.3), s.runFor(15*time.Second, 0.8)
+			s.runFor(time.Second, 0)
+			assert.Zero(
+				t,
+				burst.refusalCount+burst.failureCount+recovery.refusalCount+recovery.failureCount,
+				"capacity %g",
+				capacity,
+			)
+		}
+	})
 }
 
 func TestShortLossOfMostOfTheCapacityRefusesNoRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 10_000)
-	s.runFor(time.Second, 0.8)
-	s.getSpeed = func(int) float64 { return 0.2 }
-	slowdown := s.runFor(250*time.Millisecond, 0.8)
-	s.getSpeed = func(int) float64 { return 1 }
-	recovery := s.runFor(3*time.Second, 0.8)
-	assert.Zero(t, slowdown.refusalCount+slowdown.failureCount+recovery.refusalCount)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 10_000)
+		s.runFor(time.Second, 0.8)
+		s.getSpeed = func(int) float64 { return 0.2 }
+		slowdown := s.runFor(250*time.Millisecond, 0.8)
+		s.getSpeed = func(int) float64 { return 1 }
+		recovery := s.runFor(3*time.Second, 0.8)
+		assert.Zero(t, slowdown.refusalCount+slowdown.failureCount+recovery.refusalCount)
+	})
 }
 
 func TestStallOrShortBurstRefusesNoRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 2000)
-	periods := []*simulatedPeriod{
-		s.runFor(time.Second, 0.8),
-		s.runFor(time.Second, 1.3),
-		s.runFor(12*time.Second, 0.8),
-	}
-	for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
-		s.getSpeed = func(int) float64 { return 0 }
-		periods = append(periods, s.runFor(stall, 0.8))
-		s.getSpeed = func(int) float64 { return 1 }
-		periods = append(periods, s.runFor(5*stall, 0.8))
-	}
-	// A descheduled client sends the reads of one second at once.
-	periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
-	s.runFor(time.Second, 0)
-	for index, period := range periods {
-		assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 2000)
+		periods := []*simulatedPeriod{
+			s.runFor(time.Second, 0.8),
+			s.runFor(time.Second, 1.3),
+			s.runFor(12*time.Second, 0.8),
+		}
+		for _, stall := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
+			s.getSpeed = func(int) float64 { return 0 }
+			periods = append(periods, s.runFor(stall, 0.8))
+			s.getSpeed = func(int) float64 { return 1 }
+			periods = append(periods, s.runFor(5*stall, 0.8))
+		}
+		// A descheduled client sends the reads of one second at once.
+		periods = append(periods, s.runFor(time.Second, 0), s.runFor(simulationStep, 800), s.runFor(5*time.Second, 0.8))
+		s.runFor(time.Second, 0)
+		for index, period := range periods {
+			assert.Zero(t, period.refusalCount+period.failureCount, "period %d", index)
+		}
+	})
 }
 
 // If the retries counted as new reads, the surge would last as long as the slight overload.
 func TestSlightOverloadAfterASurgeFailsNoRetriedRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 2000)
-	s.hasRetries = true
-	s.descheduleNodes(60 * time.Millisecond)
-	s.runFor(time.Second, 0.5)
-	surge, overload := s.runFor(time.Second, 3), s.runFor(10*time.Second, 1.1)
-	s.runFor(10*time.Second, 0.5)
-	assert.Positive(t, surge.refusalCount)
-	assert.Zero(t, surge.failureCount+overload.failureCount)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 2000)
+		s.hasRetries = true
+		s.descheduleNodes(60 * time.Millisecond)
+		s.runFor(time.Second, 0.5)
+		surge, overload := s.runFor(time.Second, 3), s.runFor(10*time.Second, 1.1)
+		s.runFor(10*time.Second, 0.5)
+		assert.Positive(t, surge.refusalCount)
+		assert.Zero(t, surge.failureCount+overload.failureCount)
+	})
 }
 
 // The new proxy's first reads wait behind those of the other, so it answers far fewer reads than it gets.
 func TestProxyThatStartsDuringABacklogRefusesNoRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 2000)
-	s.activeProxyCount = 1
-	s.runFor(4*time.Second, 1.5)
-	s.activeProxyCount = 2
-	assert.Zero(t, s.runFor(5*time.Second, 1).refusalCount)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 2000)
+		s.activeProxyCount = 1
+		s.runFor(4*time.Second, 1.5)
+		s.activeProxyCount = 2
+		assert.Zero(t, s.runFor(5*time.Second, 1).refusalCount)
+	})
 }
 
 func TestProxyThatStartsDuringABacklogDetectsNoSurgeAndFailsNoRetriedRead(t *testing.T) {
-	s := newSimulation(t, 2, 6, 2000)
-	s.activeProxyCount, s.hasRetries = 1, true
-	s.runFor(time.Second, 0.8)
-	s.getSpeed = func(int) float64 { return 0 }
-	s.runFor(2500*time.Millisecond, 0.8)
-	s.getSpeed = func(int) float64 { return 1 }
-	s.runFor(time.Second, 0.8)
-	s.activeProxyCount = 2
-	period := s.runFor(5*time.Second, 1)
-	s.runFor(simulatedTimeout, 0)
-	assert.False(t, period.hasSurge)
-	assert.Zero(t, period.failureCount)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 6, 2000)
+		s.activeProxyCount, s.hasRetries = 1, true
+		s.runFor(time.Second, 0.8)
+		s.getSpeed = func(int) float64 { return 0 }
+		s.runFor(2500*time.Millisecond, 0.8)
+		s.getSpeed = func(int) float64 { return 1 }
+		s.runFor(time.Second, 0.8)
+		s.activeProxyCount = 2
+		period := s.runFor(5*time.Second, 1)
+		s.runFor(simulatedTimeout, 0)
+		assert.False(t, period.hasSurge)
+		assert.Zero(t, period.failureCount)
+	})
 }
 
 // The calls wait in the network or for a descheduled node, so the first answers report a short wait. The new proxy has
 // no usual rate, and its default limit answers under half of its reads.
 func TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead(t *testing.T) {
-	for _, roundTripTime := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
-		for seed := range uint64(3) {
-			s := newSimulation(t, 8, 6, 12_000)
-			s.random, s.roundTripTime = rand.New(rand.NewPCG(seed, 2)), 30*time.Millisecond
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, roundTripTime := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
+			s := newSimulation(t, seed, 8, 6, 12_000)
+			s.roundTripTime = 30 * time.Millisecond
 			s.runFor(2*time.Second, 0.75)
 			s.roundTripTime = roundTripTime
 			s.descheduleNodes(60 * time.Millisecond)
@@ -244,35 +289,46 @@ func TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead(t *testing.T) {
 			slowdown := s.runFor(3*time.Second, 0.75)
 			s.proxies[0] = &simulatedProxy{}
 			restart := s.runFor(3*time.Second, 0.75)
-			assert.Zero(t, slowdown.refusalCount+restart.refusalCount, "roundTripTime %v, seed %d", roundTripTime, seed)
+			assert.Zero(t, slowdown.refusalCount+restart.refusalCount, "roundTripTime %v", roundTripTime)
 		}
-	}
+	})
 }
 
 func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
-	for _, loadFactor := range []float64{1.2, 1.7, 10} {
-		s := newSimulation(t, 2, 2, 500)
-		overload := s.runFor(time.Minute, loadFactor)
-		s.runFor(simulatedTimeout, 0)
-		assert.Positive(t, overload.refusalCount)
-		assert.Equal(t, overload.refusalCount, overload.failureCount, "each admitted read is answered")
-		assert.Less(t, overload.getLatency(0.99), simulatedTimeout*3/4)
-		assertGoodput(t, s, overload, time.Minute)
-	}
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		for _, loadFactor := range []float64{1.2, 1.7, 10} {
+			s := newSimulation(t, seed, 2, 2, 500)
+			overload := s.runFor(time.Minute, loadFactor)
+			s.runFor(simulatedTimeout, 0)
+			assert.Positive(t, overload.refusalCount)
+			assert.Equal(t, overload.refusalCount, overload.failureCount, "each admitted read is answered")
+			assert.Less(t, overload.getLatency(0.99), simulatedTimeout*3/4)
+			assertGoodput(t, s, overload, time.Minute)
+		}
+	})
 }
 
 func TestGoodputHoldsWhenTheCapacityFallsUnderALongQueue(t *testing.T) {
-	s := newSimulation(t, 2, 2, 2000)
-	s.runFor(10*time.Second, 1.5)
-	s.capacity /= 3
-	assertGoodput(t, s, s.runFor(15*time.Second, 1.5), 15*time.Second)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 2, 2000)
+		s.runFor(10*time.Second, 1.5)
+		s.capacity /= 3
+		assertGoodput(t, s, s.runFor(15*time.Second, 1.5), 15*time.Second)
+	})
 }
 
 func TestProxiesConvergeToEqualLimits(t *testing.T) {
-	s := newSimulation(t, 2, 2, 10_000)
-	s.proxies[0].queue.limit.offset, s.proxies[1].queue.limit.offset = 500, minReadLimit-defaultReadLimit
-	s.runFor(5*time.Second, 3)
-	assert.InEpsilon(t, s.proxies[0].queue.limit.getCount(), s.proxies[1].queue.limit.getCount(), 0.3)
+	runWithSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 2, 2, 10_000)
+		s.proxies[0].queues[lightRead].limit.offset, s.proxies[1].queues[lightRead].limit.offset = 500, minReadLimit-defaultReadLimit
+		s.runFor(5*time.Second, 3)
+		assert.InEpsilon(
+			t,
+			s.proxies[0].queues[lightRead].limit.getCount(),
+			s.proxies[1].queues[lightRead].limit.getCount(),
+			0.3,
+		)
+	})
 }
 
 func TestLimitReturnsToItsDefaultInABusyProxyOrWithoutDemand(t *testing.T) {

@@ -13,6 +13,9 @@ const (
 	// rate and the usual one. Both last while the ratio exceeds steepEndRatio.
 	steepStartRatio, surgeStartRatio, steepEndRatio = 1.4, 2, 1.3
 	deviationCount                                  = 4
+	// Once another proxy has shortened its queue, this one gets more answers. So steep growth also starts if the windows since
+	// the start of the growth exceed steepStartRatio together. That growth lasts while each exceeds minGrowthRatio.
+	minGrowthRatio = 1.15
 	// usualRatePeriod is the time constant of the average in rateMeter.usualRate.
 	usualRatePeriod = time.Second
 	// Growth that is no surge counts as steep only if it is detected while the queue takes under maxSteepStartWait.
@@ -60,6 +63,8 @@ type rateMeter struct {
 	current   rateWindow
 	// recent has the last finished windows.
 	recent [windowCount]rateWindow
+	// growth adds the last consecutive windows that exceed minGrowthRatio and have no slow reads.
+	growth struct{ windowCount, arrivalCount, completionCount int }
 }
 
 func (m *rateMeter) countArrival() { m.current.arrivalCount++ }
@@ -80,12 +85,15 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount, runningCount int
 	}
 	copy(m.recent[1:], m.recent[:])
 	m.recent[0], m.current, m.startTime = m.current, rateWindow{}, now
+	m.recordGrowth(m.recent[0])
 	var minCapacity float64
 	if m.isSteep {
 		minCapacity = m.startCapacity
 	} else {
 		m.startCapacity = m.getCompletionRate()
-		m.isSteep = m.exceedsRatio(steepStartRatio, 0) &&
+		hasGrown := m.growth.windowCount >= windowCount &&
+			clearlyExceeds(float64(m.growth.arrivalCount), steepStartRatio*float64(m.growth.completionCount))
+		m.isSteep = (hasGrown || m.exceedsRatio(steepStartRatio, 0)) &&
 			float64(waitingCount) < m.startCapacity*maxSteepStartWait.Seconds()
 	}
 	m.isSurge = m.isSurge || m.exceedsRatio(surgeStartRatio, max(minCapacity, m.usualRate))
@@ -93,18 +101,40 @@ func (m *rateMeter) countCompletion(isEmpty bool, waitingCount, runningCount int
 	m.isSteep, m.isSurge = (m.isSteep || m.isSurge) && continues, m.isSurge && continues
 }
 
+func (m *rateMeter) recordGrowth(w rateWindow) {
+	if g := &m.growth; float64(w.arrivalCount) > minGrowthRatio*float64(w.completionCount) && !m.hasSlowReads(w) {
+		g.windowCount++
+		g.arrivalCount += w.arrivalCount
+		g.completionCount += w.completionCount
+	} else {
+		g.windowCount, g.arrivalCount, g.completionCount = 0, 0, 0
+	}
+}
+
+// isSurgeSuspected reports whether the growth has the ratio of a surge, but too few windows for a verdict. The reads that
+// start meanwhile cannot be refused, and delay all later ones.
+func (m *rateMeter) isSurgeSuspected() bool {
+	return !m.isSteep && m.growth.windowCount > 0 && m.growth.windowCount < windowCount &&
+		float64(m.recent[0].arrivalCount) > surgeStartRatio*m.recent[0].getCapacity(m.usualRate)
+}
+
+// clearlyExceeds reports whether arrivalCount exceeds limit by deviationCount standard deviations.
+func clearlyExceeds(arrivalCount, limit float64) bool {
+	return arrivalCount-deviationCount*math.Sqrt(arrivalCount) > limit
+}
+
 // exceedsRatio reports whether the arrivals exceed ratio times the completions in each recent window, and clearly in all.
-// Completions count with at least minCapacity per second.
+// Completions count with at least minCapacity per second. Slow reads do not keep steep growth from becoming a surge.
 func (m *rateMeter) exceedsRatio(ratio, minCapacity float64) bool {
 	var arrivalCount, completionCount float64
 	for _, w := range m.recent {
-		if float64(w.arrivalCount) <= ratio*w.getCapacity(minCapacity) || m.hasSlowReads(w) {
+		if float64(w.arrivalCount) <= ratio*w.getCapacity(minCapacity) || !m.isSteep && m.hasSlowReads(w) {
 			return false
 		}
 		arrivalCount += float64(w.arrivalCount)
 		completionCount += w.getCapacity(minCapacity)
 	}
-	return arrivalCount-deviationCount*math.Sqrt(arrivalCount) > ratio*completionCount
+	return clearlyExceeds(arrivalCount, ratio*completionCount)
 }
 
 // hasSlowReads takes the mean running time from Little's law, because the fastest reads finish first.
@@ -150,17 +180,26 @@ func (m *rateMeter) estimateWaitTime(readCount int) time.Duration {
 }
 
 // refusedReads has the hashes of recently refused reads. An SDK sends such a read up to 8 more times in 10 s, so a surge
-// would never end in a slight overload if these retries counted as new reads. After a collision, or for an equal read of
-// another client, one read is deferred instead of refused.
+// would never end in a slight overload if these retries counted as new reads. For an equal read of another client, one
+// read is deferred instead of refused. A hash has two slots, because the retries of two reads with one common slot would
+// replace each other every time.
 type refusedReads struct {
 	slots [refusedReadSlotCount]atomic.Uint32
 }
 
+func (r *refusedReads) getSlots(hash uint64) (first, second *atomic.Uint32) {
+	return &r.slots[hash%refusedReadSlotCount], &r.slots[hash/refusedReadSlotCount%refusedReadSlotCount]
+}
+
 func (r *refusedReads) addHash(hash uint64) {
-	r.slots[hash%refusedReadSlotCount].Store(uint32(hash >> 32))
+	first, second := r.getSlots(hash)
+	first.Store(uint32(hash >> 32))
+	second.Store(uint32(hash >> 32))
 }
 
 // takeHash reports whether it has removed hash.
 func (r *refusedReads) takeHash(hash uint64) bool {
-	return r.slots[hash%refusedReadSlotCount].CompareAndSwap(uint32(hash>>32), 0)
+	first, second := r.getSlots(hash)
+	wasInFirst := first.CompareAndSwap(uint32(hash>>32), 0)
+	return second.CompareAndSwap(uint32(hash>>32), 0) || wasInFirst
 }

@@ -1,0 +1,11 @@
+# BUG-2843: the read queue's simulations passed by their seed
+
+**Finder.** A review of the tests, by a model, which ran them with seeds 1 to 40.
+
+**Symptom.** With 11 of these seeds, answers took up to 3.1 s where 0.6 s is the bound, or retried reads failed.
+
+**Cause and fix.** [Seven faults of the controller](../search/read-admission.md#forty-seeds-and-strong-reads). Most came from proxies that reach different verdicts on one overload. Of other seeds, 1 to 2% still fail three tests.
+
+**Tests.** Each simulation of `readqueue_test.go` runs seeds 1 to 40 with its earlier bounds. `TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead` had three. `TestRetriesOfTwoReadsWithACommonSlotAreBothRecognized` is new.
+
+**Cost.** One more store for each read, and one more atomic operation for each while a queue has a backlog. The simulations take about 170 CPU seconds instead of 10, in parallel.
