@@ -3,8 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/ops/admin"
@@ -19,8 +23,7 @@ func newNodeCommand(connection *connectionFlags) *cobra.Command {
 		RunE: connection.runWithClient(
 			func(ctx context.Context, client *admin.Client, command *cobra.Command, nodeIDs []string) error {
 				if cancel {
-					_, err := client.CancelDrain(ctx, nodeIDs)
-					return err
+					return cancelDrains(ctx, client, nodeIDs)
 				}
 				err := client.DrainNodes(ctx, nodeIDs, func(node *seguepb.NodeStatus) {
 					if id := node.GetRegistration().GetId(); node.GetDrainPermitted() {
@@ -36,6 +39,21 @@ func newNodeCommand(connection *connectionFlags) *cobra.Command {
 	drain.Flags().BoolVar(&cancel, "cancel", false, "withdraw the requests and return the nodes to service")
 	return newGroupCommand("node", "Operate on nodes", drain, newDecommissionCommand(connection),
 		newDeclareDeadCommand(connection))
+}
+
+// cancelDrains fails unless every node has returned to service.
+func cancelDrains(ctx context.Context, client *admin.Client, nodeIDs []string) error {
+	cluster, err := client.CancelDrain(ctx, nodeIDs)
+	drainingIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(id string) bool {
+		return !admin.FindNode(cluster, id).GetDrainRequested()
+	})
+	if err == nil && len(drainingIDs) > 0 {
+		return fmt.Errorf(
+			"the drain of %s continues, because a node that has received SIGTERM exits when it has a permit",
+			strings.Join(drainingIDs, " "),
+		)
+	}
+	return err
 }
 
 func newDecommissionCommand(connection *connectionFlags) *cobra.Command {
@@ -58,7 +76,7 @@ func newDecommissionCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func explainInterruption(ctx context.Context, err error) error {
-	if err != nil && ctx.Err() != nil {
+	if err != nil && (ctx.Err() != nil || status.Code(err) == codes.Unavailable) {
 		return fmt.Errorf("%w; the requests remain until `seguectl node drain --cancel ID...`", err)
 	}
 	return err

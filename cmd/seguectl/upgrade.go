@@ -22,7 +22,12 @@ func newUpgradeCommand(connection *connectionFlags) *cobra.Command {
 			func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
 				cluster, err := client.CancelUpgrade(ctx)
 				if err == nil {
-					fmt.Fprintf(command.OutOrStdout(), "The gate is %s. Rollback is possible.\n", cluster.GetGate())
+					fmt.Fprintf(
+						command.OutOrStdout(),
+						"The gate is %s. %s\n",
+						cluster.GetGate(),
+						formatAdmission(cluster.GetWriteGeneration()),
+					)
 				}
 				return err
 			},
@@ -38,6 +43,14 @@ func newUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		newFinalizeCommand(connection),
 		cancel,
 	)
+}
+
+// formatAdmission describes the binaries that a gate admits which is not pending.
+func formatAdmission(writeGeneration uint32) string {
+	if writeGeneration > gate.DowngradeTarget {
+		return fmt.Sprintf("Generation %d may start, and no earlier one.", writeGeneration)
+	}
+	return "Rollback is possible."
 }
 
 func newPlanCommand(connection *connectionFlags) *cobra.Command {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,12 +30,23 @@ func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBloc
 	for blockers := map[string]string{}; err == nil; {
 		// A restart of the node, or a failure of the coordinator, can lose a request.
 		var forgottenIDs []string
-		isFinished := current.GetServing() && current.GetUnderReplicatedShardCount() == 0
+		isFinished, clusterBlocker := current.GetServing() && current.GetUnderReplicatedShardCount() == 0, ""
+		if !isFinished {
+			clusterBlocker = fmt.Sprintf("serving is %t, and %d shards lack replicas",
+				current.GetServing(), current.GetUnderReplicatedShardCount())
+		}
+		reportBlocker := func(id, blocker string) {
+			if blocker = cmp.Or(blocker, clusterBlocker); blocker != "" && blocker != blockers[id] {
+				blockers[id] = blocker
+				onBlocker(id, blocker)
+			}
+		}
 		for _, id := range nodeIDs {
 			node := findDrainingNode(current, id)
 			blocker := node.GetDrainBlocker()
 			switch {
 			case node == nil && (movedIDs[id] || current.GetIncompleteShardCount() == 0):
+				reportBlocker(id, "")
 				continue
 			case node == nil:
 				blocker = "it is unreachable, and the other nodes do not serve every configured replica"
@@ -43,10 +55,7 @@ func (c *Client) DecommissionNodes(ctx context.Context, nodeIDs []string, onBloc
 			case !node.GetDecommissionRequested():
 				forgottenIDs = append(forgottenIDs, id)
 			}
-			if blocker != "" && blocker != blockers[id] {
-				blockers[id] = blocker
-				onBlocker(id, blocker)
-			}
+			reportBlocker(id, blocker)
 			movedIDs[id] = node.GetDecommissionRequested() && node.GetDrainPermitted() && node.GetReplicaCount() == 0
 			isFinished = isFinished && movedIDs[id]
 		}

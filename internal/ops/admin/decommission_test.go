@@ -30,5 +30,5 @@ func TestDecommissionRepeatsALostRequestAndWaitsForTheReplicasOfALostNode(t *tes
 	client := dialScriptedServer(t, Config{}, respond)
 	require.NoError(t, client.DecommissionNodes(t.Context(), []string{"query-1"}, addBlocker))
 	require.Equal(t, []int32{2, 5}, []int32{requestCount.Load(), lastCall.Load()})
-	require.Equal(t, []string{"moving"}, blockers)
+	require.Equal(t, []string{"moving", "serving is true, and 1 shards lack replicas"}, blockers)
 }
