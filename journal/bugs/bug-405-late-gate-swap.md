@@ -23,3 +23,5 @@ Likewise, a cluster record that is lost between its commit and the update of its
 A proxy asks each log for backpressure, damage and an owner before it commits the gate, so those refusals keep the rollback. A write that a log refuses after that check, or that fails, does not.
 The owner could commit the gate later, after its admission. That would narrow the interval without closing it, by the argument above, and was not built.
 An owner of a released binary would not commit it, and in a cluster with data, conversion commits the gate right after `finalize` unless it is paused.
+
+A downgrade from generation 3 while none of its features is in use would soften the consequence, and not the promise. It needs a proof that no record, log chunk or snapshot uses one, and is a new operation, so it was not built.

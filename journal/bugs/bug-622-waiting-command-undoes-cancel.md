@@ -10,4 +10,4 @@
 
 **Test.** `TestWaitingCommandsDoNotRepeatACancelledRequest`.
 
-**Limit.** Only the leader that has received the cancellation shows it, so a failover before the command's next poll hides it.
+**Later.** A failover hid the cancellation until [BUG-2841](bug-2841-limits-of-the-operators-commands.md) stored it.

@@ -1,0 +1,15 @@
+# BUG-2413: cancelled and invalid calls halted a healthy upgrade
+
+**Finder.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** A storefront that cancelled one search in four halted `upgrade run`. The same counter feeds the alert `SegueRequestsFailing`.
+
+**Cause.** The proxy counted every error of an admitted read or write.
+
+**Fix.** It omits invalid calls and those whose client has cancelled. A gRPC client also cancels at its own deadline, just before the server's, and a release that hangs must still count. So a cancellation in the second half of the timeout is a failure. The alert's rule is unchanged.
+
+**Test.** `TestOnlyFailuresThatReachAWaitingClientOfAValidCallAreCounted`, `TestReadThatItsClientCancelsIsNoFailure`.
+
+**Cost.** A successful call has up to three more comparisons with nil.
+
+**Limit.** A client that sends no deadline and disconnects at its own timeout is not counted. Its searches still enter the p99.
