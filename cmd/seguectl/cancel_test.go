@@ -23,7 +23,7 @@ func runWithFixedStatus(t *testing.T, cluster *seguepb.ClusterStatus, arguments 
 	go func() { result <- server.Serve(listener) }()
 	defer func() {
 		server.Stop()
-		<-result
+		require.NoError(t, <-result)
 	}()
 	var output bytes.Buffer
 	command := newRootCommand()

@@ -55,11 +55,12 @@ func (s *recordingServer) handleCall(
 	if strings.Contains(info.FullMethod, "Snapshot") {
 		return &seguepb.SnapshotList{Snapshots: []*seguepb.SnapshotStatus{{Name: "nightly"}}}, nil
 	}
+	drain, _ := request.(*seguepb.DrainNodesRequest)
 	return &seguepb.ClusterStatus{Gate: "open", WriteGeneration: 1, Nodes: []*seguepb.NodeStatus{
 		{
 			Registration:   &seguepb.NodeRegistration{Id: "query-1", Generation: 1},
-			DrainRequested: true,
-			DrainPermitted: true,
+			DrainRequested: !drain.GetCancel(),
+			DrainPermitted: !drain.GetCancel(),
 		},
 	}}, nil
 }
