@@ -11,3 +11,4 @@
 **Tests.** `TestAddedFieldsTakeNoMemoryForEarlierRows` and `TestRepeatedIntegersAreSortedAndScannedLikeStoredOnes`.
 
 **Cost.** A subtraction and a maximum in each access to a value. A `like` filter checks the padded rows one by one.
+In three concurrent pairs of `BenchmarkReplica` on a busy host, the ranges overlapped for every case: a search took 2.9 to 3.6 ms before and 2.4 to 4.2 ms after, and 20,000 upserts 63 to 89 ms and 52 to 76 ms.

@@ -9,6 +9,6 @@
 **Fix.** The unanswered requests of all connections share an eighth of the memory limit, by their decoded and compiled size. Large ones get half of that, so they refuse no small read, and one always fits. The excess is answered as overloaded.
 Large frames wait for a sixteenth of the limit before their buffer is allocated. They cannot be refused there, because a request's ID is at its end.
 
-**Tests.** `internal/role/query/request_memory_test.go`.
+**Tests.** `internal/role/query/request_memory_test.go`. In the finder's case the nodes peaked at 477 MiB and answered 4 of the 320 calls; on a host with a load average above 100 they answered none in time.
 
-**Cost.** Two atomic additions for a request above 1 KiB. A proxy that is paused within a large frame keeps its share until its connection times out, after 15 to 20 s. If that frame has a thirty-second of the node's memory, the large frames of other proxies wait for it, with the reads behind them.
+**Cost.** A small node absorbs less of a burst: through one proxy, 18 of those calls succeeded, and 36 before (one run each). Two atomic additions for a request above 1 KiB. A proxy that is paused within a large frame keeps its share until its connection times out, after 15 to 20 s. If that frame has a thirty-second of the node's memory, the large frames of other proxies wait for it, with the reads behind them.
