@@ -36,7 +36,9 @@ func TestShutdownServesNodeDeletesByKeyAndDefersThoseByFilter(t *testing.T) {
 	defer cancel()
 	client := milvuspb.NewMilvusServiceClient(connection)
 	startDelete := func(name, filterText string) (callContext context.Context) {
-		go func() { _, _ = client.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: name, Expr: filterText}) }()
+		// The call has no deadline, because one that precedes the shutdown's would not be deferred.
+		request := &milvuspb.DeleteRequest{CollectionName: name, Expr: filterText}
+		go func() { _, _ = client.Delete(t.Context(), request) }()
 		select {
 		case callContext = <-backend.calls:
 		case <-ctx.Done():
