@@ -43,6 +43,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Packed probes](search/packed-probes.md)
 - [The transport between proxy and query node](search/read-transport.md)
 - [Recall audits select the search effort](search/recall-audits.md)
+- [Difficult queries have their own audits and effort](search/difficulty-ranges.md)
 - [Rows that the stored index cannot find](search/regions.md)
 - [Snapshots of a replica without copying](search/replica-views.md)
 - [Resident ranges](search/resident-ranges.md)

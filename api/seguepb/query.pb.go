@@ -775,6 +775,8 @@ type Search struct {
 	ReturnsShare bool `protobuf:"varint,13,opt,name=returns_share,json=returnsShare,proto3" json:"returns_share,omitempty"`
 	// An ivf.Effort; 0 is the default. Any other value needs the feature search_effort.
 	Effort uint32 `protobuf:"varint,14,opt,name=effort,proto3" json:"effort,omitempty"`
+	// Byte i replaces effort for a query vector of difficulty range i + 1. It needs the feature difficult_efforts.
+	DifficultEfforts []byte `protobuf:"bytes,15,opt,name=difficult_efforts,json=difficultEfforts,proto3" json:"difficult_efforts,omitempty"`
 	// For a sparse vector field, instead of vectors. Such a search is exact.
 	SparseQueries []*SparseQuery `protobuf:"bytes,30,rep,name=sparse_queries,json=sparseQueries,proto3" json:"sparse_queries,omitempty"`
 	// Set if metric is METRIC_BM25.
@@ -909,6 +911,13 @@ func (x *Search) GetEffort() uint32 {
 		return x.Effort
 	}
 	return 0
+}
+
+func (x *Search) GetDifficultEfforts() []byte {
+	if x != nil {
+		return x.DifficultEfforts
+	}
+	return nil
 }
 
 func (x *Search) GetSparseQueries() []*SparseQuery {
@@ -1518,7 +1527,7 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x10removal_revision\x18\a \x01(\x04R\x0fremovalRevision\x12%\n" +
 	"\vfingerprint\x18\b \x01(\rH\x01R\vfingerprint\x88\x01\x01B\x17\n" +
 	"\x15_expiry_bound_unix_msB\x0e\n" +
-	"\f_fingerprint\"\xe7\x04\n" +
+	"\f_fingerprint\"\x94\x05\n" +
 	"\x06Search\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12%\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\r.segue.MetricR\x06metric\x12\x18\n" +
@@ -1536,7 +1545,8 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\x14is_probe_count_fixed\x18\v \x01(\bR\x11isProbeCountFixed\x12&\n" +
 	"\x0fmin_probe_count\x18\f \x01(\rR\rminProbeCount\x12#\n" +
 	"\rreturns_share\x18\r \x01(\bR\freturnsShare\x12\x16\n" +
-	"\x06effort\x18\x0e \x01(\rR\x06effort\x129\n" +
+	"\x06effort\x18\x0e \x01(\rR\x06effort\x12+\n" +
+	"\x11difficult_efforts\x18\x0f \x01(\fR\x10difficultEfforts\x129\n" +
 	"\x0esparse_queries\x18\x1e \x03(\v2\x12.segue.SparseQueryR\rsparseQueries\x12)\n" +
 	"\x04bm25\x18\x1f \x01(\v2\x15.segue.Bm25ParametersR\x04bm25B\x0f\n" +
 	"\r_min_distanceB\x0f\n" +

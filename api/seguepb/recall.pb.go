@@ -34,9 +34,11 @@ type RecallAudit struct {
 	// The searches of the class at the proxy since its previous audit.
 	SearchCount uint64 `protobuf:"varint,5,opt,name=search_count,json=searchCount,proto3" json:"search_count,omitempty"`
 	// The class has enough searches for an effort below the default.
-	IsBusy        bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBusy bool `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The result of ivf.GetDifficultyRange for all queries of the class, or 0 if the class has any queries.
+	DifficultyRange uint32 `protobuf:"varint,8,opt,name=difficulty_range,json=difficultyRange,proto3" json:"difficulty_range,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecallAudit) Reset() {
@@ -109,6 +111,13 @@ func (x *RecallAudit) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
+}
+
+func (x *RecallAudit) GetDifficultyRange() uint32 {
+	if x != nil {
+		return x.DifficultyRange
+	}
+	return 0
 }
 
 // The efforts that audits have selected.
@@ -243,9 +252,13 @@ type RecallStatus struct {
 	Recall         float64                `protobuf:"fixed64,2,opt,name=recall,proto3" json:"recall,omitempty"`
 	MeanEffort     float64                `protobuf:"fixed64,3,opt,name=mean_effort,json=meanEffort,proto3" json:"mean_effort,omitempty"`
 	// Since the leader's election.
-	AuditCount    uint64 `protobuf:"varint,4,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AuditCount uint64 `protobuf:"varint,4,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	// The recall of the difficulty range that has the lowest one, and its share of the searches. That share is 0 if the
+	// audits cover only one range.
+	LowestRecall      float64 `protobuf:"fixed64,5,opt,name=lowest_recall,json=lowestRecall,proto3" json:"lowest_recall,omitempty"`
+	LowestRecallShare float64 `protobuf:"fixed64,6,opt,name=lowest_recall_share,json=lowestRecallShare,proto3" json:"lowest_recall_share,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecallStatus) Reset() {
@@ -306,18 +319,33 @@ func (x *RecallStatus) GetAuditCount() uint64 {
 	return 0
 }
 
+func (x *RecallStatus) GetLowestRecall() float64 {
+	if x != nil {
+		return x.LowestRecall
+	}
+	return 0
+}
+
+func (x *RecallStatus) GetLowestRecallShare() float64 {
+	if x != nil {
+		return x.LowestRecallShare
+	}
+	return 0
+}
+
 var File_seguepb_recall_proto protoreflect.FileDescriptor
 
 const file_seguepb_recall_proto_rawDesc = "" +
 	"\n" +
-	"\x14seguepb/recall.proto\x12\x05segue\"\xbf\x01\n" +
+	"\x14seguepb/recall.proto\x12\x05segue\"\xea\x01\n" +
 	"\vRecallAudit\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bclass_id\x18\x02 \x01(\x06R\aclassId\x12\x16\n" +
 	"\x06effort\x18\x03 \x01(\rR\x06effort\x12\x16\n" +
 	"\x06losses\x18\x04 \x03(\x02R\x06losses\x12!\n" +
 	"\fsearch_count\x18\x05 \x01(\x04R\vsearchCount\x12\x17\n" +
-	"\ais_busy\x18\x06 \x01(\bR\x06isBusyJ\x04\b\a\x10\b\"[\n" +
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12)\n" +
+	"\x10difficulty_range\x18\b \x01(\rR\x0fdifficultyRangeJ\x04\b\a\x10\b\"[\n" +
 	"\x11EffortCalibration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\aclasses\x18\x02 \x03(\v2\x12.segue.ClassEffortR\aclasses\"\x84\x01\n" +
@@ -326,14 +354,16 @@ const file_seguepb_recall_proto_rawDesc = "" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\x03 \x01(\bR\tisSettled\x12#\n" +
-	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\"\x91\x01\n" +
+	"\rcollection_id\x18\x04 \x01(\x04R\fcollectionId\"\xe6\x01\n" +
 	"\fRecallStatus\x12'\n" +
 	"\x0fcollection_name\x18\x01 \x01(\tR\x0ecollectionName\x12\x16\n" +
 	"\x06recall\x18\x02 \x01(\x01R\x06recall\x12\x1f\n" +
 	"\vmean_effort\x18\x03 \x01(\x01R\n" +
 	"meanEffort\x12\x1f\n" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
-	"auditCountB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
+	"auditCount\x12#\n" +
+	"\rlowest_recall\x18\x05 \x01(\x01R\flowestRecall\x12.\n" +
+	"\x13lowest_recall_share\x18\x06 \x01(\x01R\x11lowestRecallShareB'Z%github.com/segue-db/segue/api/seguepbb\x06proto3"
 
 var (
 	file_seguepb_recall_proto_rawDescOnce sync.Once

@@ -80,8 +80,12 @@ func printStatus(output io.Writer, report admin.Report, listsShards bool) error 
 	)
 	for _, name := range slices.Sorted(maps.Keys(report.Recalls)) {
 		measured := report.Recalls[name]
-		fmt.Fprintf(table, "recall\t%s: %.3f at effort %.1f (%d audits)\n",
+		fmt.Fprintf(table, "recall\t%s: %.3f at effort %.1f (%d audits)",
 			name, measured.Recall, measured.MeanEffort, measured.AuditCount)
+		if measured.LowestRecallShare > 0 {
+			fmt.Fprintf(table, ", %.3f for the worst %.1f%%", measured.LowestRecall, 100*measured.LowestRecallShare)
+		}
+		fmt.Fprintln(table)
 	}
 	for _, risk := range report.ZoneRisks {
 		fmt.Fprintf(table, "zone risk\t%s\n", risk)

@@ -1,18 +1,17 @@
-# BUG-2811: a hard minority of a class can have a low recall (open)
+# BUG-2811: a hard minority of a class can have a low recall (partly fixed)
 
 **Finder.** An independent tester (a model), with [queries for attributes that the lists do not follow](../search/hard-queries.md#queries-far-from-every-centroid).
 
-**Symptom.** 5% of a class's queries had a recall of 0.68, while `status` showed 0.98. A constant of the stopping rule now covers that shape, but nothing detects another one.
+**Symptom.** 5% of a class's queries had a recall of 0.68, while `status` showed 0.98. A constant of the stopping rule covers that shape. The same rows by L2, with queries that have no offset, still had 0.86.
 
-**Cause.** Audits test the mean loss of a class, and all its queries have one effort.
+**Cause.** Audits test the mean loss of a class, and all its queries had one effort.
 
-**Test.** `TestKnownBugHardMinorityOfAClassReachesTheTarget` gives the controller simulated losses. It does not show a data set.
+**Fix.** [Each range of the ranking's difficulty is a class of its own](../search/difficulty-ranges.md), and `status` shows the range with the lowest recall.
 
-**Options.** We examined these by the code and by earlier measurements, and built none.
+**Open.** A minority that shares its range with several times as many easy queries. In the shape above, a minority of 20% rises from 0.86 to 0.96, one of 5% to 0.875, and one of 1% not at all.
+That entry has a measured variant that gains part of the rest, and what is left to try.
 
-| Option | Obstacle |
-| --- | --- |
-| Also bound a quantile of the losses | Losses alone do not identify a kind of query. The worst queries of any class are such a minority, so this raises the effort of every search, at up to 1.75 times the CPU time for effort 8. |
-| A class for each range of the ranking's difficulty | A request has one effort, so a batch needs a field with one per vector, and the proxy must rank before it selects the effort. Each range needs its own proof at the default effort. The difficulty [does not separate](../search/search-effort.md) the hard queries of every shape. |
+**Tests.** `TestDifficultQueriesGetTheEffortOfTheirOwnAuditsOnceAllProxiesHaveTheFeature`, `TestAuditsOfABatchSelectTheVectorsOfTheirDifficultyRange`, `TestEachVectorOfABatchHasTheEffortOfItsDifficultyRange`,
+`TestMeterShowsTheDifficultyRangeWithTheLowestRecall`. `TestKnownBugHardMinorityOfAClassReachesTheTarget` gives the controller the simulated losses of the open case.
 
-The second option would have caught the tester's shape, and is the one to try. A minority that no property of the request or of the ranking reveals cannot have an effort of its own.
+**Cost.** Up to three proofs instead of one. The entry has the CPU time.

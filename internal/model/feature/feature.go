@@ -62,6 +62,8 @@ const (
 	ReadShift
 	// PartialFlushes is the field FlushTask.may_end_early.
 	PartialFlushes
+	// DifficultEfforts is the field Search.difficult_efforts, and a proxy's class for each difficulty range.
+	DifficultEfforts
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -105,6 +107,7 @@ var definitions = []struct {
 	{ConfirmedViews, "confirmed_views", 0},
 	{ReadShift, "read_shift", 0},
 	{PartialFlushes, "partial_flushes", 0},
+	{DifficultEfforts, "difficult_efforts", 0},
 }
 
 // GetSupported returns the features of this binary.

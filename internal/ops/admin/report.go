@@ -43,6 +43,9 @@ type RecallReport struct {
 	Recall     float64 `json:"recall"`
 	MeanEffort float64 `json:"mean_effort"`
 	AuditCount uint64  `json:"audit_count"`
+	// LowestRecall is that of the difficulty range with the lowest recall, which has LowestRecallShare of the searches.
+	LowestRecall      float64 `json:"lowest_recall,omitempty"`
+	LowestRecallShare float64 `json:"lowest_recall_share,omitempty"`
 }
 
 // NodeReport is the JSON form of a node's status.
@@ -135,6 +138,7 @@ func NewReport(cluster *seguepb.ClusterStatus) Report {
 	for _, measured := range cluster.GetRecalls() {
 		report.Recalls[measured.GetCollectionName()] = RecallReport{
 			Recall: measured.GetRecall(), MeanEffort: measured.GetMeanEffort(), AuditCount: measured.GetAuditCount(),
+			LowestRecall: measured.GetLowestRecall(), LowestRecallShare: measured.GetLowestRecallShare(),
 		}
 	}
 	for _, node := range cluster.GetNodes() {

@@ -104,6 +104,7 @@ func (e *executor) executeSearch(hasKeys bool) error {
 		CompareTies:      e.compareHits,
 		ReturnsShare:     search.GetReturnsShare(),
 		Effort:           ivf.Effort(search.GetEffort()),
+		DifficultEfforts: search.GetDifficultEfforts(),
 		Checkpoint:       &e.checkpoint,
 		UsesFloat32:      !feature.Set(e.request.GetRequiredFeatures()).Contains(feature.Float64Ranking),
 		HasOrderedLevels: feature.Set(e.request.GetRequiredFeatures()).Contains(feature.OrderedLevels),

@@ -61,8 +61,12 @@ func (s *scheduler) listRecallsLocked() (recalls []*seguepb.RecallStatus) {
 	for _, route := range s.routing.GetCollections() {
 		if measured, isFound := s.recallMeter.FindMeasurement(route.GetCollection().GetId()); isFound {
 			recalls = append(recalls, &seguepb.RecallStatus{
-				CollectionName: route.GetName(), Recall: measured.Recall, MeanEffort: measured.MeanEffort,
-				AuditCount: measured.AuditCount,
+				CollectionName:    route.GetName(),
+				Recall:            measured.Recall,
+				MeanEffort:        measured.MeanEffort,
+				AuditCount:        measured.AuditCount,
+				LowestRecall:      measured.LowestRecall,
+				LowestRecallShare: measured.LowestRecallShare,
 			})
 		}
 	}

@@ -88,7 +88,7 @@ func TestOnlyAnAuditThatCanLowerAnEffortStartsDuringABacklog(t *testing.T) {
 		search.getQueue().backlogStart.Store(int64(-minBacklogAge))
 		search.selectCalibratedEffort()
 		for range 200 {
-			search.startAudit(false)
+			search.startAudit(r.auditor.findAccount(classID, search.poolID), 0, 1, false)
 		}
 		_, isIdle := r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, readClock())
 		require.Equal(t, test.isAudited, !isIdle, name)

@@ -105,13 +105,14 @@ func (r *read) prepareSubSearches(ctx context.Context) {
 	for index, message := range r.compound.messages {
 		sub := &r.compound.searches[index]
 		sub.reader, sub.admission, sub.grouping = r.reader, r.admission, message.GetGrouping()
-		sub.requiredFeatures |= r.requiredFeatures & feature.PackedProbes
+		sub.requiredFeatures |= r.requiredFeatures & (feature.PackedProbes | feature.DifficultEfforts)
 		switch {
 		// The rows of given groups are usually so few that a node scans them exactly, and needs no probes.
 		case probeBytes < maxProbeBytes && len(sub.grouping.GetValueCounts()) == 0:
 			sub.prepareSearch(ctx)
 		case !sub.search.Exact && !sub.hasKeys:
 			sub.applyEffort()
+			sub.measureDifficulties(ctx)
 		}
 		for _, probes := range sub.search.Probes {
 			probeBytes += len(probes)

@@ -211,7 +211,7 @@ func (r *read) waitForShard(ctx context.Context) error {
 		return err
 	}
 	// Without a connected replica or an earlier answer, the features, effort and level factor were costlier defaults.
-	r.search.Effort, r.search.CodebookId, r.search.Probes = 0, 0, nil
+	r.search.Effort, r.search.DifficultEfforts, r.search.CodebookId, r.search.Probes = 0, nil, 0, nil
 	r.prepareCalls(ctx)
 	return nil
 }

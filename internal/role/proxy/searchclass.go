@@ -34,6 +34,15 @@ func computeGroupedClassID(classID uint64, grouping *seguepb.Grouping) uint64 {
 		uint64(min(len(grouping.GetValueCounts()), 1)))
 }
 
+// computeRangeClassID separates the queries of classID by their difficulty range. The easiest keep classID, and so the
+// effort that was proved for all of them.
+func computeRangeClassID(classID uint64, rangeIndex int) uint64 {
+	if rangeIndex == 0 {
+		return classID
+	}
+	return hashWords(classID, uint64(rangeIndex))
+}
+
 // getAuditLimit returns the number of hits that an audit of the search compares.
 func (p *readPlan) getAuditLimit() int {
 	return max(p.options.Offset+p.options.Limit, recall.MinHitCount)

@@ -136,7 +136,7 @@ func (s *Searcher) searchSources(query *Query, sources []Source) {
 		s.query.HashFraction = 1
 	}
 	if query.ProbeCount > 0 {
-		s.query.Effort = BaseEffort
+		s.query.Effort, s.query.DifficultEfforts = BaseEffort, nil
 	}
 	s.hasMaxMargin = s.query.Effort == ReferenceEffort
 	for hitCount := s.hitCount; !s.runRounds(); {

@@ -162,6 +162,7 @@ func TestHardClassAmongEasyOnesNeedsItsOwnProof(t *testing.T) {
 	}
 }
 
+// The hard queries are in the difficulty range of the easy ones, and so in their class.
 func TestKnownBugHardMinorityOfAClassReachesTheTarget(t *testing.T) {
 	const hardShare = 0.05
 	easy, hard := makeWorkload(0.01), makeWorkload(0.3)

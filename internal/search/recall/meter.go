@@ -1,10 +1,13 @@
 package recall
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/search/ivf"
 )
 
 // meterDecay is the factor by which each audit lowers the weight of its collection's earlier ones.
@@ -12,6 +15,9 @@ const meterDecay = 1 - 1.0/512
 
 // minStratumAudits is the decayed audit count below which a stratum is forgotten.
 const minStratumAudits = 0.01
+
+// minRangeAudits is the decayed audit count below which the recall of a difficulty range is mostly noise.
+const minRangeAudits = 10
 
 // Meter averages the recent audits of each collection. The zero value is empty. It is not safe for concurrent use.
 type Meter struct{ collections map[uint64]*auditSums }
@@ -24,9 +30,9 @@ type auditSums struct {
 
 // stratum is audits that are sampled at one rate.
 type stratum struct {
-	classID uint64
-	effort  uint32
-	isBusy  bool
+	classID                 uint64
+	effort, difficultyRange uint32
+	isBusy                  bool
 }
 
 // stratumSums are decayed sums. The searches weight the stratum as a whole: those of one audit depend on the cost of
@@ -36,7 +42,10 @@ type stratumSums struct{ searchCount, auditCount, loss float64 }
 // Measurement describes the recent searches of one collection.
 type Measurement struct {
 	Recall, MeanEffort float64
-	AuditCount         uint64
+	// LowestRecall is that of the difficulty range with the highest loss, which has LowestRecallShare of the searches. Both
+	// are 0 unless several ranges have minRangeAudits.
+	LowestRecall, LowestRecallShare float64
+	AuditCount                      uint64
 }
 
 // AddAudit records the loss at the effort that the audited search had.
@@ -62,7 +71,7 @@ func (m *Meter) AddAudit(audit *seguepb.RecallAudit, now time.Duration) {
 			delete(sums.strata, key)
 		}
 	}
-	key := stratum{audit.GetClassId(), audit.GetEffort(), audit.GetIsBusy()}
+	key := stratum{audit.GetClassId(), audit.GetEffort(), audit.GetDifficultyRange(), audit.GetIsBusy()}
 	added := sums.strata[key]
 	if added == nil {
 		added = &stratumSums{}
@@ -87,15 +96,29 @@ func (m *Meter) FindMeasurement(collectionID uint64) (measurement Measurement, i
 	if sums == nil {
 		return Measurement{}, false
 	}
+	type rangeSums struct{ searchCount, auditCount, lostCount float64 }
+	var ranges [ivf.DifficultyRangeCount]rangeSums
 	var searchCount, loss, effort float64
 	for key, known := range sums.strata {
+		lostCount := known.searchCount * known.loss / known.auditCount
 		searchCount += known.searchCount
-		loss += known.searchCount * known.loss / known.auditCount
+		loss += lostCount
 		effort += known.searchCount * float64(key.effort)
+		r := &ranges[min(key.difficultyRange, ivf.DifficultyRangeCount-1)]
+		*r = rangeSums{r.searchCount + known.searchCount, r.auditCount + known.auditCount, r.lostCount + lostCount}
 	}
-	return Measurement{
+	measurement = Measurement{
 		Recall:     1 - loss/searchCount,
 		MeanEffort: effort / searchCount,
 		AuditCount: sums.auditCount,
-	}, true
+	}
+	measured := slices.DeleteFunc(ranges[:], func(r rangeSums) bool { return r.auditCount < minRangeAudits })
+	if len(measured) > 1 {
+		worst := slices.MaxFunc(measured, func(left, right rangeSums) int {
+			return cmp.Compare(left.lostCount/left.searchCount, right.lostCount/right.searchCount)
+		})
+		measurement.LowestRecall = 1 - worst.lostCount/worst.searchCount
+		measurement.LowestRecallShare = worst.searchCount / searchCount
+	}
+	return measurement, true
 }

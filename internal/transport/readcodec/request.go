@@ -108,6 +108,8 @@ func mergeSearch(encoded []byte, search *seguepb.Search) error {
 			search.ReturnsShare = r.value != 0
 		case 14<<3 | varintType:
 			search.Effort = uint32(r.value)
+		case 15<<3 | bytesType:
+			search.DifficultEfforts = r.payload
 		default:
 			r.mergeField(search)
 		}
