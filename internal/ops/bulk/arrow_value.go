@@ -56,14 +56,9 @@ func inferArrowType(dataType arrow.DataType) schemapb.DataType {
 	return schemapb.DataType_VarChar
 }
 
-// jsonArray is a column with the Parquet logical type JSON, which the library reads as plain text.
-type jsonArray struct{ arrow.Array }
-
 // findArrowText returns a row of a column of strings or bytes.
 func findArrowText(values arrow.Array, row int) (text string, isText bool) {
 	switch values := values.(type) {
-	case jsonArray:
-		return findArrowText(values.Array, row)
 	case *array.String:
 		return values.Value(row), true
 	case *array.Binary:
@@ -74,7 +69,7 @@ func findArrowText(values arrow.Array, row int) (text string, isText bool) {
 
 // appendArrowValue converts a value that is not null. The frequent types are copied, and the others
 // take the path of JSON Lines.
-func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, row int) error {
+func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, types *leafTypes, row int) error {
 	dataType := output.field.GetType()
 	if text, isText := findArrowText(values, row); isText {
 		switch {
@@ -102,7 +97,7 @@ func (b *rowBuilder) appendArrowValue(output *target, values arrow.Array, row in
 			return nil
 		}
 	}
-	text, err := formatArrowValue(nil, values, row)
+	text, err := formatArrowValue(nil, values, types, row)
 	if err != nil {
 		return err
 	}
@@ -137,15 +132,15 @@ func appendArrowVector(output *target, elements arrow.Array, start, end int) err
 }
 
 // formatArrowValue appends the JSON text of one value.
-func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err error) {
+func formatArrowValue(output []byte, values arrow.Array, types *leafTypes, row int) (_ []byte, err error) {
 	if isArrowNull(values, row) {
 		return append(output, "null"...), nil
 	}
 	if text, isText := findArrowText(values, row); isText {
-		switch _, isJSON := values.(jsonArray); {
+		switch {
 		case !utf8.ValidString(text):
 			return nil, errors.New("the value is not valid UTF-8")
-		case !isJSON:
+		case !types.hasJSON():
 			return jsonvalue.AppendString(output, text), nil
 		case !isValidJSON(text):
 			return nil, errors.New("the value is not valid JSON")
@@ -167,10 +162,11 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 		return formatDecimal(output, values.Value(row).BigInt(), values.DataType()), nil
 	case *array.Map:
 		start, end := values.ValueOffsets(row)
+		entryTypes := types.getChild(0)
 		return formatArrowMembers(output, "{}", int(end-start), func(output []byte, index int) ([]byte, error) {
 			key, isText := findArrowText(values.Keys(), int(start)+index)
 			if !isText {
-				if key, err = formatArrowKey(values.Keys(), int(start)+index); err != nil {
+				if key, err = formatArrowKey(values.Keys(), entryTypes.getChild(0), int(start)+index); err != nil {
 					return nil, err
 				}
 			}
@@ -178,12 +174,12 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 				return nil, fmt.Errorf("the map key %.64q is not valid UTF-8", key)
 			}
 			output = append(jsonvalue.AppendString(output, key), ':')
-			return formatArrowValue(output, values.Items(), int(start)+index)
+			return formatArrowValue(output, values.Items(), entryTypes.getChild(1), int(start)+index)
 		})
 	case *array.List:
 		start, end := values.ValueOffsets(row)
 		return formatArrowMembers(output, "[]", int(end-start), func(output []byte, index int) ([]byte, error) {
-			return formatArrowValue(output, values.ListValues(), int(start)+index)
+			return formatArrowValue(output, values.ListValues(), types.getChild(0), int(start)+index)
 		})
 	case *array.Struct:
 		return formatArrowMembers(output, "{}", values.NumField(), func(output []byte, index int) ([]byte, error) {
@@ -191,27 +187,30 @@ func formatArrowValue(output []byte, values arrow.Array, row int) (_ []byte, err
 				jsonvalue.AppendString(output, values.DataType().(*arrow.StructType).Field(index).Name),
 				':',
 			)
-			return formatArrowValue(output, values.Field(index), row)
+			return formatArrowValue(output, values.Field(index), types.getChild(index), row)
 		})
 	}
 	if isArrowNumber(values.DataType()) {
 		return append(output, values.ValueStr(row)...), nil
 	}
-	text, err := formatArrowScalar(values, row)
+	text, err := formatArrowScalar(values, types, row)
 	return jsonvalue.AppendString(output, text), err
 }
 
 // formatArrowKey returns the text of a map key that is no string.
-func formatArrowKey(keys arrow.Array, row int) (string, error) {
+func formatArrowKey(keys arrow.Array, types *leafTypes, row int) (string, error) {
 	if id := keys.DataType().ID(); !arrow.IsNested(id) && id != arrow.FLOAT16 {
-		return formatArrowScalar(keys, row)
+		return formatArrowScalar(keys, types, row)
 	}
-	text, err := formatArrowValue(nil, keys, row)
+	text, err := formatArrowValue(nil, keys, types, row)
 	return string(text), err
 }
 
 // formatArrowScalar returns the text of a value or of a map key, or an error if no text has its meaning.
-func formatArrowScalar(values arrow.Array, row int) (string, error) {
+func formatArrowScalar(values arrow.Array, types *leafTypes, row int) (string, error) {
+	if types.hasInt96() {
+		return formatInt96(values.(*array.FixedSizeBinary).Value(row))
+	}
 	text := values.ValueStr(row)
 	switch values := values.(type) {
 	case *array.Date32:

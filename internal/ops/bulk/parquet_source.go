@@ -66,6 +66,7 @@ type parquetSource struct {
 	// columns describes the columns of columnReaders, and then rangeIndexes.
 	columns       []inputColumn
 	columnReaders []*pqarrow.ColumnReader
+	columnTypes   []*leafTypes
 	rangeIndexes  []rangeIndex
 	// rowBytes is the highest mean size of a row among the row groups.
 	rowBytes          int
@@ -98,10 +99,14 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 			}
 		}
 	}
+	storedSchema := reader.MetaData().Schema
+	if err := declareInt96AsBytes(reader.MetaData()); err != nil {
+		return nil, err
+	}
 	if s.reader, err = pqarrow.NewFileReader(reader, pqarrow.ArrowReadProperties{}, allocator); err != nil {
 		return nil, err
 	}
-	if err := s.openColumns(options); err != nil {
+	if err := s.openColumns(storedSchema, options); err != nil {
 		return nil, err
 	}
 	if err := s.checkArrowSchema(encodedArrowSchema, options); err != nil {
@@ -110,7 +115,7 @@ func newParquetSource(input inputFile, options *ImportOptions) (_ *parquetSource
 	return s, s.estimateRowBytes()
 }
 
-func (s *parquetSource) openColumns(options *ImportOptions) error {
+func (s *parquetSource) openColumns(storedSchema *parquetschema.Schema, options *ImportOptions) error {
 	leaves, rowGroups := map[int]bool{}, make([]int, s.reader.ParquetReader().NumRowGroups())
 	for leaf := range s.reader.ParquetReader().MetaData().Schema.NumColumns() {
 		leaves[leaf] = true
@@ -127,16 +132,12 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 		if s.definition == nil && options.isUnmappedIndex(field.Field.Name) {
 			return newUnnamedIndexError(field.Field.Name)
 		}
-		if err := checkColumnType(field.Field.Name, field.Field.Type); err != nil {
+		types := newLeafTypes(storedSchema, &field)
+		if err := checkColumnType(field.Field.Name, field.Field.Type, types); err != nil {
 			return err
 		}
 		described := inputColumn{name: name, dataType: inferArrowType(field.Field.Type)}
-		if field.IsLeaf() &&
-			s.reader.ParquetReader().
-				MetaData().
-				Schema.Column(field.ColIndex).
-				LogicalType().
-				Equals(parquetschema.JSONLogicalType{}) {
+		if types.hasJSON() {
 			described.dataType = schemapb.DataType_JSON
 		}
 		openReader := func() (*pqarrow.ColumnReader, error) {
@@ -157,7 +158,7 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 			if isList {
 				start, end := firstRow.(*array.List).ValueOffsets(0)
 				described.dimension, described.mayBeBytes = int(end-start), list.Elem().ID() == arrow.UINT8
-			} else if text, err := formatArrowValue(nil, firstRow, 0); err == nil {
+			} else if text, err := formatArrowValue(nil, firstRow, nil, 0); err == nil {
 				described.describeEncodedVector(string(text))
 			}
 		}
@@ -166,6 +167,7 @@ func (s *parquetSource) openColumns(options *ImportOptions) error {
 			return fmt.Errorf("column %q: %w", name, err)
 		}
 		s.columns, s.columnReaders = append(s.columns, described), append(s.columnReaders, reader)
+		s.columnTypes = append(s.columnTypes, types)
 	}
 	s.rangeIndexes = slices.DeleteFunc(s.rangeIndexes, func(index rangeIndex) bool {
 		return slices.ContainsFunc(s.columns, func(stored inputColumn) bool { return stored.name == index.name })
@@ -236,9 +238,6 @@ func (s *parquetSource) readBatch(rowCount int) (arrays []arrow.Array, byteCount
 			return nil, 0, fmt.Errorf("rows %d to %d: column %q: %w", firstRow+1, s.nextRow, s.columns[index].name, err)
 		}
 		byteCount += int(arrays[index].Data().SizeInBytes())
-		if s.columns[index].dataType == schemapb.DataType_JSON && arrow.IsBaseBinary(arrays[index].DataType().ID()) {
-			arrays[index] = jsonArray{arrays[index]}
-		}
 	}
 	return arrays, byteCount, nil
 }
@@ -294,9 +293,9 @@ func (s *parquetSource) decodeRow(builder *rowBuilder, arrays []arrow.Array, row
 		case isArrowNull(arrays[index], row):
 			continue
 		case output == nil:
-			text, err = formatArrowValue(nil, arrays[index], row)
+			text, err = formatArrowValue(nil, arrays[index], s.columnTypes[index], row)
 		default:
-			err = builder.appendArrowValue(output, arrays[index], row)
+			err = builder.appendArrowValue(output, arrays[index], s.columnTypes[index], row)
 		}
 		if err != nil {
 			return fmt.Errorf("field %q: %w", described.name, err)

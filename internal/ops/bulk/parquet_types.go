@@ -32,7 +32,10 @@ func newColumnTypeError(columnName, typeName string) error {
 }
 
 // checkColumnType refuses fixed-size binary values and each extension type but UUID, also inside a list or a struct.
-func checkColumnType(columnName string, dataType arrow.DataType) error {
+func checkColumnType(columnName string, dataType arrow.DataType, types *leafTypes) error {
+	if types.hasInt96() {
+		return nil
+	}
 	switch dataType := dataType.(type) {
 	case *arrow.FixedSizeBinaryType:
 		return newColumnTypeError(columnName, dataType.String()+" (such as an interval or a 128-bit integer)")
@@ -41,8 +44,8 @@ func checkColumnType(columnName string, dataType arrow.DataType) error {
 			return newColumnTypeError(columnName, dataType.ExtensionName())
 		}
 	case arrow.NestedType:
-		for _, child := range dataType.Fields() {
-			if err := checkColumnType(columnName, child.Type); err != nil {
+		for index, child := range dataType.Fields() {
+			if err := checkColumnType(columnName, child.Type, types.getChild(index)); err != nil {
 				return err
 			}
 		}
