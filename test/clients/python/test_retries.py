@@ -178,7 +178,11 @@ def test_resend_of_the_collection_api_writes_nothing(
     create_collection(client, name, auto_id=True)
     rows = [{"vector": [1, 2], "label": LABEL}] * 3
     with start_relay(cluster.read_state()["endpoint"]) as relay:
-        connections.connect(name, uri=f"http://{relay.get_address()}")
+        connections.connect(
+            name,
+            uri=f"http://{relay.get_address()}",
+            grpc_options={"grpc.use_local_subchannel_pool": 1},
+        )
         collection = Collection(name, using=name)
         relay.fault = Fault(BreakPoint.RESPONSE, LABEL.encode())
         with pytest.raises(Exception, match="may be the resend"):

@@ -1,4 +1,4 @@
-"""Runs writes with unmodified pymilvus: write_commands.py ADDRESS COLLECTION.
+"""Runs writes with pymilvus: write_commands.py ADDRESS COLLECTION.
 
 Each input line is a JSON object with operation (insert, upsert or delete), id, label,
 call_id and call_count. For each, it prints the written keys as a JSON array of strings.
