@@ -165,6 +165,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Changes, copies and readers of the record of users and roles](protocol/access-record-history.md)
 - [Logins that are not yet verified, and failed ones](protocol/failed-logins.md)
 - [A resend is looked up before it is refused](protocol/refused-resends.md)
+- [Unescaped keys in the cursors of iterators](protocol/iterator-cursors.md)
 - [Input files that have two readings](protocol/import-ambiguity.md)
 
 ## Measurements and checks

@@ -14,7 +14,7 @@
 This also refuses a delete by `price < {Number.MAX_VALUE}`, whose bytes are those of any other large bound.
 
 A second independent tester (a model) passed that check with constant arithmetic (`amount > {x} * 0.5`) and with whole arrays, in which the limit no longer appears. So the filter is parsed again with each limit reduced,
-and the delete is also refused if any other constant changes. A comparison of two constants that has one result for both values is still missed.
+and the delete is also refused if any other constant changes. A comparison of two constants that has one result for both values was still missed. [BUG-3520](bug-3520-node-delete-calculates-with-clamped-template.md) replaced this check.
 
 **Open.** Reads are answered, because that bound is a usual way to say "no limit", and is right for all rows below 2^63. The server cannot recover the number.
 The second row cannot be recognized at all: both calls are valid with those integers.

@@ -13,4 +13,4 @@
 **Cost.** Such a request needs one more Strong read; not measured. A correctly escaped key needs a template if its spelling is also a key.
 
 **Remaining.** The server cannot detect a key whose quotes form another valid list: pymilvus's captured deletes of `["a','b"]` and `["a", "b"]` are the same 20 bytes. Node's query iterator ignores
-the refusal of a page, and [starts again](bug-221-node-iterators.md).
+the refusal of a page, and [starts again](bug-221-node-iterators.md). [BUG-3521](bug-3521-iterator-misreads-unescaped-cursor.md) corrects the cursors of iterators.

@@ -23,7 +23,9 @@ CASES = [
     ("BUG-625", "go_get_changes_keys_of_later_upsert"),
     ("BUG-824", "go_row_with_nullable_json_is_refused"),
     ("BUG-221", "node_query_iterator_repeats_and_omits_rows"),
-    ("BUG-624", "node_string_keys_are_not_escaped"),
+    ("BUG-624", "delete_by_key_with_quotes_removes_other_rows"),
+    ("BUG-221", "node_query_iterator_exceeds_limit"),
+    ("BUG-3525", "mixed_template_list_deletes_other_rows"),
     ("BUG-626", "node_changes_invalid_values"),
     ("BUG-626", "pymilvus_changes_invalid_values"),
     ("BUG-221", "node_query_iterator_repeats_offset"),
@@ -51,6 +53,7 @@ INTERMITTENT_CASES = [
     ("BUG-980", "closed_client_makes_equal_delete_fail"),
 ]
 FIXED_CASES = [
+    "node_string_keys_are_not_escaped",
     "stalled_log_reader_hangs_leader",
     "cut_off_proxy_leaves_rest_calls_hanging",
     "slow_leader_host_ejects_healthy_nodes",

@@ -91,10 +91,10 @@ func (p *hybridPlan) parseHybridRequest(reservation *Reservation, request *milvu
 type rankSettings struct{ strategy, parameters, groupScorer string }
 
 func (p *hybridPlan) parseRankParameters(pairs []*commonpb.KeyValuePair) (settings rankSettings, err error) {
-	p.parameters.roundDecimal = -1
+	p.parameters = searchParameters{collectionSchema: getSchema(p.collection), roundDecimal: -1}
 	for _, pair := range pairs {
 		switch key, value := pair.GetKey(), pair.GetValue(); {
-		case isUnset(value):
+		case p.parameters.isUnset(key, value):
 		case key == "strategy":
 			settings.strategy = value
 		case key == "params":

@@ -202,9 +202,9 @@ func TestRowFilterIsNotSplitWithinAStringLiteral(t *testing.T) {
 	}}}
 	for text, expected := range map[string]string{
 		`a or b and id not in ["x and id not in ["]`:      `(a or b) and id not in ["x and id not in ["]`,
-		`a == 'é"' and id not in ["\" and id not in []"]`: `(a == 'é"') and id not in ["\" and id not in []"]`,
+		`a == 'é"' and id not in ["\" and id not in []"]`: `(a == 'é"') and id not in ["\\\" and id not in []"]`,
 		`id not in ['x and id not in [']`:                 `id not in ['x and id not in [']`,
 	} {
-		require.Equal(t, expected, encloseRowFilter(collection, text))
+		require.Equal(t, expected, correctKeyExclusion(collection, text))
 	}
 }

@@ -123,6 +123,14 @@ func (s *Server) searchIterator(
 		}
 		s.adaptPlanToClient(ctx, plan, request)
 		response, err := s.searchIteratorPage(ctx, plan, timestamp, state)
+		if err == nil && cursor.hasRangeCursor() && token.handle != 0 {
+			if err := checkExcludedKeys(
+				request.GetDsl(),
+				response.GetResults().GetIds().GetStrId().GetData(),
+			); err != nil {
+				return nil, err
+			}
+		}
 		if !errors.Is(err, errIterationExpired) && !errors.Is(err, errIterationViewUnavailable) {
 			return response, err
 		}

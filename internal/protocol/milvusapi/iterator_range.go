@@ -100,14 +100,42 @@ func findFirstUnrounded(rounded float32, roundDecimal int) float32 {
 
 var stringLiteralPattern = regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'`)
 
-// encloseRowFilter puts the application's part of a later page's filter in parentheses. The Java SDK appends the
-// returned keys without them, so that they would exclude rows only from the last operand of an `or`.
-func encloseRowFilter(collection *Collection, text string) string {
+// keySeparator is between two string keys in the exclusion of a later page.
+const keySeparator = `","`
+
+// correctKeyExclusion corrects the `KEY not in [...]` that the SDKs append to the filter of a later page. They do not
+// escape the keys. The Java SDK also omits the parentheses around the application's filter, so that the keys would
+// exclude rows only from the last operand of an `or`.
+func correctKeyExclusion(collection *Collection, text string) string {
 	maskLiteral := func(literal string) string { return strings.Repeat("?", len(literal)) }
-	masked := stringLiteralPattern.ReplaceAllStringFunc(text, maskLiteral)
-	end := strings.LastIndex(masked, " and "+schema.FindPrimaryKey(getSchema(collection)).GetName()+" not in [")
-	if end < 0 {
-		return text
+	operator := schema.FindPrimaryKey(getSchema(collection)).GetName() + " not in ["
+	masked, rowFilter := stringLiteralPattern.ReplaceAllStringFunc(text, maskLiteral), ""
+	end := strings.LastIndex(masked, " and "+operator)
+	// An unescaped quote exposes the text of the later keys, which can have the operator too.
+	for end >= 0 && strings.HasSuffix(text, `"]`) && !strings.HasPrefix(text[end:], " and "+operator+`"`) {
+		end = strings.LastIndex(masked[:end], " and "+operator)
 	}
-	return "(" + text[:end] + ")" + text[end:]
+	if end >= 0 {
+		rowFilter, text = "("+text[:end]+") and ", text[end+len(" and "):]
+	}
+	list, hasStart := strings.CutPrefix(text, operator+`"`)
+	if list, hasEnd := strings.CutSuffix(list, `"]`); hasStart && hasEnd {
+		text = operator + `"` + strings.ReplaceAll(
+			keyEscaper.Replace(list),
+			keyEscaper.Replace(keySeparator),
+			keySeparator,
+		) + `"]`
+	}
+	return rowFilter + text
+}
+
+// checkExcludedKeys refuses a page that repeats a key which correctKeyExclusion has taken for several keys.
+func checkExcludedKeys(text string, keys []string) error {
+	for _, key := range keys {
+		if strings.Contains(key, keySeparator) && strings.Contains(text, `"`+key+`"`) {
+			return newInvalidError("this search iterator cannot continue after the key %.255q, because the SDK does "+
+				"not escape its quotes; use the SDK's second search iterator", key)
+		}
+	}
+	return nil
 }

@@ -1,86 +1,105 @@
 package milvusapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
-// checkClampedTemplates refuses a delete that uses a limit of int64 from a template, except as a bound of integers. The
-// Node SDK sends each whole number as an int64, and every float64 from 2^53 on is whole.
-func checkClampedTemplates(
-	ctx context.Context, collection *Collection, request *milvuspb.DeleteRequest, expression *seguepb.Expression,
-) error {
-	// The constants that change with the limits are those that come from them. Each limit gets a divisor of its own, so
-	// that the difference of two changes too.
-	reduced, divisor := proto.CloneOf(request).GetExprTemplateValues(), int64(1)
-	reduceLimit := func(number *int64) {
-		if isInt64Limit(*number) {
-			divisor++
-			*number /= divisor
-		}
-	}
-	for _, template := range reduced {
-		if scalar, isInteger := template.GetVal().(*schemapb.TemplateValue_Int64Val); isInteger {
-			reduceLimit(&scalar.Int64Val)
-		}
-		visitIntegers(template.GetArrayVal(), reduceLimit)
-	}
-	if divisor == 1 {
+// The Node SDK sends each whole number as an int64, and every float64 from 2^53 on is whole. So a limit of int64 in a
+// template stands for an unknown number at or beyond it. These placeholder fields represent such numbers, since the
+// parser folds no operation on a field. No declared field can have their names.
+var limitFields = map[int64]*seguepb.Field{
+	math.MinInt64: {Id: math.MaxUint32 - 1, Name: "$lower", Type: schema.TypeInt64},
+	math.MaxInt64: {Id: math.MaxUint32, Name: "$upper", Type: schema.TypeInt64},
+}
+
+var literalOrTemplatePattern = regexp.MustCompile(stringLiteralPattern.String() + `|\{[^{}]*\}`)
+
+// checkClampedTemplates refuses a delete that uses a limit of int64 from a template, unless isSafeBound holds for
+// each use.
+func checkClampedTemplates(ctx context.Context, collection *Collection, request *milvuspb.DeleteRequest) error {
+	// A filter that still uses one of the removed templates does not parse.
+	templates := maps.Clone(request.GetExprTemplateValues())
+	maps.DeleteFunc(templates, func(_ string, template *schemapb.TemplateValue) bool {
+		return isInt64Limit(template.GetInt64Val()) || hasInt64Limit(template.GetArrayVal())
+	})
+	if len(templates) == len(request.GetExprTemplateValues()) {
 		return nil
 	}
-	reducedExpression, err := parseFilter(findReservation(ctx), collection, request.GetExpr(), reduced)
-	if err != nil ||
-		!hasDerivedConstant(expression, reducedExpression) && !comparesInt64LimitWithFloats(collection, expression) {
+	text := literalOrTemplatePattern.ReplaceAllStringFunc(request.GetExpr(), func(match string) string {
+		template := request.GetExprTemplateValues()[strings.TrimSpace(match[1:len(match)-1])]
+		if field := limitFields[template.GetInt64Val()]; field != nil && match[0] == '{' {
+			return " " + field.GetName() + " "
+		}
+		return match
+	})
+	extendedSchema := proto.CloneOf(getSchema(collection))
+	extendedSchema.Fields = slices.AppendSeq(extendedSchema.Fields, maps.Values(limitFields))
+	expression, err := parseFilterForSchema(
+		findReservation(ctx), extendedSchema, collection.GetCollection().GetAttributes(), text, templates,
+	)
+	if errors.Is(err, ErrUnavailable) || err == nil && !dependsOnLimit(getSchema(collection), expression) {
 		return err
 	}
 	return newInvalidError("the Node SDK sends a template number beyond the range of Int64 as the limit of that " +
-		"range, and the filter calculates with it, or compares it with values that can exceed it; write the number in " +
-		"the text of the filter, with an exponent")
+		"range, and the rows of this filter can depend on the difference; write the number in the text of the " +
+		"filter, with an exponent")
 }
 
-func visitIntegers(array *schemapb.TemplateArrayValue, visit func(*int64)) {
-	integers := array.GetLongData().GetData()
-	for index := range integers {
-		visit(&integers[index])
+func isInt64Limit(number int64) bool { return limitFields[number] != nil }
+
+func hasInt64Limit(array *schemapb.TemplateArrayValue) bool {
+	return slices.ContainsFunc(array.GetLongData().GetData(), isInt64Limit) ||
+		slices.ContainsFunc(array.GetArrayData().GetData(), hasInt64Limit)
+}
+
+func isLimitField(term *seguepb.Expression, limit int64) bool {
+	return term.GetFieldId() == limitFields[limit].GetId()
+}
+
+// dependsOnLimit reports whether expression has one of limitFields outside of a safe bound.
+func dependsOnLimit(collectionSchema *seguepb.Schema, expression *seguepb.Expression) bool {
+	return isLimitField(expression, math.MinInt64) || isLimitField(expression, math.MaxInt64) ||
+		!isSafeBound(collectionSchema, expression) &&
+			slices.ContainsFunc(expression.GetOperands(), func(operand *seguepb.Expression) bool {
+				return dependsOnLimit(collectionSchema, operand)
+			})
+}
+
+// isSafeBound reports whether condition compares an integer field directly with a bound, and has one result for a limit
+// of int64 and for every number beyond it. An Int64 can equal the limit, so the comparison must not separate that
+// value from the other integers.
+func isSafeBound(collectionSchema *seguepb.Schema, condition *seguepb.Expression) bool {
+	operands := condition.GetOperands()
+	isBounded := func(subjectIndex int, safeLimit int64) bool {
+		field, bound := schema.FindField(
+			collectionSchema,
+			operands[subjectIndex].GetFieldId(),
+		), operands[1-subjectIndex]
+		dataType := cmp.Or(field.GetElementType(), field.GetType())
+		return dataType == schema.TypeInt64 && safeLimit != 0 && isLimitField(bound, safeLimit) ||
+			schema.TypeInt8 <= dataType && dataType < schema.TypeInt64 && len(bound.GetOperands()) == 0
 	}
-	for _, element := range array.GetArrayData().GetData() {
-		visitIntegers(element, visit)
+	switch condition.GetOperator() {
+	case seguepb.FilterOperator_FILTER_OPERATOR_LESS_EQUAL:
+		return isBounded(0, math.MaxInt64) || isBounded(1, math.MinInt64)
+	case seguepb.FilterOperator_FILTER_OPERATOR_LESS:
+		return isBounded(0, math.MinInt64) || isBounded(1, math.MaxInt64)
+	case seguepb.FilterOperator_FILTER_OPERATOR_EQUAL:
+		return isBounded(0, 0) || isBounded(1, 0)
 	}
-}
-
-// isInt64Limit also holds for a limit that was rounded to a float.
-func isInt64Limit[Number int64 | float64](number Number) bool {
-	return math.Abs(float64(number)) == 1<<63
-}
-
-func hasInt64Limit(term *seguepb.Expression) bool {
-	return slices.ContainsFunc(term.GetValues().GetIntegers(), isInt64Limit) ||
-		slices.ContainsFunc(term.GetValues().GetFloats(), isInt64Limit)
-}
-
-// hasDerivedConstant reports whether expression differs from reduced in anything but a limit of int64.
-func hasDerivedConstant(expression, reduced *seguepb.Expression) bool {
-	return expression.GetOperator() != reduced.GetOperator() ||
-		!hasInt64Limit(expression) && !proto.Equal(expression.GetValues(), reduced.GetValues()) ||
-		!slices.EqualFunc(expression.GetOperands(), reduced.GetOperands(), func(left, right *seguepb.Expression) bool {
-			return !hasDerivedConstant(left, right)
-		})
-}
-
-// comparesInt64LimitWithFloats reports whether a limit of int64 is beside an operand that is no integer term.
-func comparesInt64LimitWithFloats(collection *Collection, expression *seguepb.Expression) bool {
-	operands := expression.GetOperands()
-	isBesideLimit := hasInt64Limit(expression) || slices.ContainsFunc(operands, func(operand *seguepb.Expression) bool {
-		return len(operand.GetOperands()) == 0 && hasInt64Limit(operand)
-	})
-	return slices.ContainsFunc(operands, func(operand *seguepb.Expression) bool {
-		return isBesideLimit && !isIntegerTerm(collection, operand) || comparesInt64LimitWithFloats(collection, operand)
-	})
+	return false
 }

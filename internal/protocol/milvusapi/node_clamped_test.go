@@ -3,6 +3,7 @@ package milvusapi
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/model/schema"
 )
 
 // makeClampedTemplates returns what the Node SDK sends for the templates bound and list with a number beyond limit.
@@ -26,18 +28,43 @@ func TestNodeDeleteWithANumberThatMayBeClampedIsRefused(t *testing.T) {
 			CollectionName:     testCollectionName,
 			ExprTemplateValues: makeClampedTemplates(limit),
 		}
-		for _, request.Expr = range []string{"stock < {bound} and cost > 1.5", "stock in {list} or cost > 1e21", "stock <= {bound}", "stock >= {bound}", "stock != {bound}"} {
+		for _, request.Expr = range []string{
+			"stock < {bound} and cost > 1.5", "cost > 1e21", "stock <= {bound}", "stock >= {bound}", "stock != {bound}",
+			"0 < stock < { bound }", `label == "{bound}" or label == '{list}'`,
+		} {
 			_, err := server.Delete(newNodeContext(t), request)
 			require.NoError(t, err, request.GetExpr())
 		}
 		for _, request.Expr = range []string{
 			"cost > {bound}", "stock > 1 and cost != {bound}", "cost not in {list}", "cost / {bound} > 1",
-			"cost > {bound} * 0.5", "stock > {bound} / 1000",
+			"cost > {bound} * 0.5", "stock > {bound} / 1000", "stock in {list}", "cost > {bound} / stock",
+			"cost > {bound} - stock", "{bound} / stock < 1e19", "{bound} < 1e20 and {bound} > -1e20 and stock > 1",
+			"stock < {bound} % 10 + stock", "stock < {bound} < cost", "stock * 0 < {bound}", "sizes == [{bound}]",
+			"stock > 1 or {bound} == 1e21", "array_contains(costs, {bound})",
 		} {
 			_, err := server.Delete(newNodeContext(t), request)
 			require.ErrorContains(t, err, "beyond the range of Int64", request.GetExpr())
 			_, err = server.Delete(t.Context(), request)
 			require.NoError(t, err)
+		}
+	}
+}
+
+func TestNodeDeleteIsRefusedIfAnInt64AtTheLimitDependsOnTheClampedNumber(t *testing.T) {
+	backend := newKeyBackend(t)
+	schema.FindFieldByName(getSchema(backend.collection), "stock").Type = schema.TypeInt64
+	for limit, safeOperators := range map[int64][]string{math.MinInt64: {"<", ">="}, math.MaxInt64: {">", "<="}} {
+		for _, operator := range []string{"<", "<=", ">", ">=", "==", "!="} {
+			_, err := NewServer(backend).Delete(newNodeContext(t), &milvuspb.DeleteRequest{
+				CollectionName:     testCollectionName,
+				Expr:               "stock " + operator + " {bound}",
+				ExprTemplateValues: makeClampedTemplates(limit),
+			})
+			if slices.Contains(safeOperators, operator) {
+				require.NoError(t, err, operator)
+			} else {
+				require.ErrorContains(t, err, "beyond the range of Int64", operator)
+			}
 		}
 	}
 }

@@ -51,13 +51,7 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 	if err := checkKeyFilter(ctx, collection, request.GetExpr()); err != nil {
 		return nil, err
 	}
-	options.Filter, err = parseFilter(
-		findReservation(ctx),
-		collection,
-		request.GetExpr(),
-		request.GetExprTemplateValues(),
-	)
-	if err != nil {
+	if options.Filter, err = s.parseQueryFilter(ctx, collection, request); err != nil {
 		return nil, err
 	}
 	if err := s.checkEscapedKeys(ctx, collection, request.GetExpr(), options.Filter); err != nil {

@@ -34,9 +34,7 @@ func (s *Server) checkEscapedKeys(
 	if _, remainder, hasKeys := filter.SplitKeys(getSchema(collection), verbatim); !hasKeys || remainder != nil {
 		return nil
 	}
-	omitted := filter.And(verbatim, &seguepb.Expression{
-		Operator: seguepb.FilterOperator_FILTER_OPERATOR_NOT, Operands: []*seguepb.Expression{expression},
-	})
+	omitted := subtractFilter(verbatim, expression)
 	rows, err := s.backend.Query(ctx, collection, ReadOptions{Strong: true, Filter: omitted, Limit: 1})
 	if err != nil || rows.Len() == 0 {
 		return err
@@ -55,7 +53,7 @@ func checkNodeTemplates(
 	}
 	reservation := findReservation(ctx)
 	defer reservation.restoreDemand(reservation.getDemand())
-	if err := checkClampedTemplates(ctx, collection, request, expression); err != nil {
+	if err := checkClampedTemplates(ctx, collection, request); err != nil {
 		return err
 	}
 	// The constants that grow with the templates' lists of integers are those that come from them.

@@ -180,6 +180,7 @@ func TestUnsetParameterOfAnSDKReplacesNoValue(t *testing.T) {
 		"offset", "0", "round_decimal", "-1", "metric_type", "INVALID", "params", `{"offset": 0}`)
 	var plan searchPlan
 	require.NoError(t, plan.parseRequest(nil, collection, request))
+	plan.parameters.collectionSchema = nil
 	require.Equal(t, searchParameters{limit: 1, offset: 10, roundDecimal: 2, metricName: "L2"}, plan.parameters)
 	request.SearchParams = append(request.SearchParams, makePairs("offset", "20")...)
 	require.ErrorContains(t, plan.parseRequest(nil, collection, request), "offset is given twice, as 10 and 20")

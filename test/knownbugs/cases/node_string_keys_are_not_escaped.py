@@ -1,5 +1,5 @@
 """The Node SDK does not escape string keys: an acknowledged delete keeps its row, and a query iterator repeats and omits
-rows after a key with an apostrophe. The manual lists this fault only for pymilvus. The control uses plain keys."""
+rows after a key with an apostrophe. The control uses plain keys."""
 
 import sys
 

@@ -1,0 +1,41 @@
+# Unescaped keys in the cursors of iterators
+
+A query iterator's cursor is a part of its filter, and no SDK escapes the key ([BUG-3521](../bugs/bug-3521-iterator-misreads-unescaped-cursor.md)). From the SDKs' sources:
+
+| SDK | Later page | Mark |
+| --- | --- | --- |
+| pymilvus 2.6.17, Go | `(FILTER) and KEY > "LAST"` | The parameter `iterator` |
+| pymilvus 3.0.5, Java | `KEY > "LAST" and (FILTER)` | That parameter, which is false while they skip an offset |
+| Node | `KEY > 'LAST' && FILTER` | None |
+
+The first page is the application's filter alone, which can have the same form with proper escapes.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Always read that form verbatim | `id > "a" and color == "red"` would be one key, and a correctly escaped bound would change. |
+| Refuse every cursor with a backslash | No collection of Windows paths could be iterated. Node 2.6.17 starts again after a refusal, so it would repeat rows. |
+| Put the length of the application's filter into the session timestamp | Only pymilvus and Java return that. |
+
+## Decision
+
+A cursor is the key of a row, so the proxy looks up each possible key, as spelled and with its escapes decoded. Only a page with a quote or a backslash in such a key pays for that.
+
+| Rows found | Result |
+| --- | --- |
+| One | That reading |
+| Several | A refusal |
+| None, and the string is invalid only because of its backslashes | Verbatim |
+| None, and the string is valid | Answered if both readings select the same rows, and otherwise refused |
+| None, and the key has a quote | The filter as it is written, which is usually an error |
+
+Two cases are still misread, and both need the cursor's row to be deleted between two pages: its decoded spelling is the key of another row, or its quotes form another valid filter.
+
+The first search iterator appends `KEY not in ["A","B"]`. Its later pages have a handle, so that list is always read verbatim. A key with `","` is divided, and so is not excluded; the page that returns it again is refused.
+
+## Check
+
+150 keys in each of 18 collections had backslashes, quotes, a final backslash and the SDKs' own separators. In 80 scenarios each for Go, Java and Node (2.6.17 and 3.0.6), and 40 each for three versions of pymilvus, every query
+iterator was right, except for Node's [limit](../bugs/bug-3526-node-query-iterator-exceeds-limit.md). The first attempt at the search iterator failed in 22 of 80 scenarios, where an unescaped quote exposed a later key with the text
+` and pk not in [`. The operator now counts only before a quote, and all passed.
