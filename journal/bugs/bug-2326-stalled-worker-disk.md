@@ -12,3 +12,6 @@ That covers the flushes of a log owner too. [The options](../control/stalled-nod
 **Test.** `TestWorkerWithAStalledDiskLosesItsTasksUnlessItIsTheLastOne`.
 
 **Cost.** A stall of over 10 s discards that worker's running tasks, and one of over 40 s moves its logs.
+
+**Regression, never released.** An independent tester (a model) of the fix showed that a stream node with a stalled disk took no log when its peer crashed, so writes failed for the whole stall.
+A log needs no disk, so such a node is now its last resort (`TestLogNodeWithAStalledDiskTakesTheLogsOfACrashedPeer`).

@@ -11,3 +11,6 @@
 **Tests.** `TestLogNodeWithASlowPathToTheStoreLosesItsLogs` and `TestStoreLatencyIsLowAfterOneFastPollAndHighAfterTwoSlowOnes`.
 
 **Cost.** No further request. The rule needs a peer of 0.8.0, and does not see a path on which only large uploads are slow. Workers and query nodes are not judged by it.
+
+**Regression, never released.** An independent tester (a model) of the fix showed that a node whose requests were refused at once was the fastest peer, so the healthy node was ejected.
+A failed poll now counts like a timeout (`TestPromptRefusalsAreNoLowStoreLatency`).

@@ -12,3 +12,5 @@ By reading, the same mistake was in the reads of a chunk's index, its copy, its 
 **Tests.** `TestDamagedResponseForEachChunkCostsARepairNoRow`, `TestDamagedResponseToAWorkerCostsARepairNoRow` and `TestDamagedResponseIsNotTakenForACorruptFile`.
 
 **Cost.** A corrupt object is read twice.
+
+**Second fix.** An independent tester (a model) of the fix damaged 5% of a worker's responses, and again got 0 rows: any two failed replays had counted as equal. They are now compared by the checksums in their errors.

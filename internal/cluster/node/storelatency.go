@@ -22,6 +22,14 @@ type storeLatency struct {
 	samples []time.Duration
 }
 
+// addPoll counts a failed poll like a timeout, since a prompt refusal would make the node's peers look slow.
+func (l *storeLatency) addPoll(duration time.Duration, err error) {
+	if err != nil {
+		duration = bucketFaultTimeout
+	}
+	l.addSample(duration)
+}
+
 func (l *storeLatency) addSample(duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

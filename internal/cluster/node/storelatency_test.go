@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -29,4 +30,12 @@ func TestStoreLatencyIsLowAfterOneFastPollAndHighAfterTwoSlowOnes(t *testing.T) 
 		require.Equal(t, step.expectedLowUs, report.GetLowUs(), "%+v", step)
 		require.Equal(t, step.expectedHighUs, report.GetHighUs(), "%+v", step)
 	}
+}
+
+func TestPromptRefusalsAreNoLowStoreLatency(t *testing.T) {
+	var latency storeLatency
+	for range highLatencySampleCount {
+		latency.addPoll(time.Millisecond, os.ErrPermission)
+	}
+	require.EqualValues(t, bucketFaultTimeout.Microseconds(), latency.buildReport().GetHighUs())
 }

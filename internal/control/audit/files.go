@@ -108,13 +108,14 @@ func (a *Auditor) removeSegment(
 			return catalog.ListSegmentFiles(lost), nil
 		}
 		var replayed *seguepb.ShardContents
-		// A worker reads its inputs once, and its error has no response to compare.
+		// A worker reads its inputs once. The end of its error has the checksum of the response.
 		err := catalog.ConfirmCorruption(func() (_ []byte, err error) {
 			replayed, err = a.replayRows(ctx, records, shardID, contents, lost)
-			if err != nil && strings.Contains(err.Error(), format.ErrCorrupt.Error()) {
+			_, problem, isCorrupt := strings.Cut(fmt.Sprint(err), format.ErrCorrupt.Error())
+			if isCorrupt {
 				err = fmt.Errorf("%w: %w", format.ErrCorrupt, err)
 			}
-			return nil, err
+			return []byte(problem), err
 		})
 		if errors.Is(err, format.ErrCorrupt) {
 			// No repetition would succeed, and the collection is unreadable until the segment is gone.

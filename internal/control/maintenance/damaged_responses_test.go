@@ -54,15 +54,16 @@ func TestDamagedResponseForEachChunkCostsARepairNoRow(t *testing.T) {
 	require.NotEmpty(t, damagedKeys)
 }
 
-// damagedInputWorker reports a corrupt input in the first task that repeats a part of a merged segment.
+// damagedInputWorker reports a corrupt input in the first two tasks that repeat a part of a merged segment.
 type damagedInputWorker struct {
 	seguepb.WorkerServer
 	replayCount atomic.Int32
 }
 
 func (w *damagedInputWorker) RunTask(ctx context.Context, task *seguepb.Task) (*seguepb.TaskResult, error) {
-	if task.GetFlush().GetOmitsStoredRows() && w.replayCount.Add(1) == 1 {
-		return nil, status.Error(codes.DataLoss, format.NewCorruptError(format.KindChunk, "wrong checksum").Error())
+	if task.GetFlush().GetOmitsStoredRows() && w.replayCount.Add(1) <= 2 {
+		err := format.NewCorruptError(format.KindChunk, "the checksum is %08x", w.replayCount.Load())
+		return nil, status.Error(codes.DataLoss, err.Error())
 	}
 	return w.WorkerServer.RunTask(ctx, task)
 }
@@ -72,5 +73,5 @@ func TestDamagedResponseToAWorkerCostsARepairNoRow(t *testing.T) {
 	requireReplayUnderFault(t, func(c *testCluster) {
 		c.change(func() { worker.WorkerServer, c.realWorker = c.realWorker, worker })
 	})
-	require.Greater(t, worker.replayCount.Load(), int32(1))
+	require.Greater(t, worker.replayCount.Load(), int32(2))
 }

@@ -44,6 +44,9 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 	}
 	findTarget := func() *Node {
 		return slices.MinFunc(candidates, func(left, right *Node) int {
+			if order := compareBooleans(!left.canOwnLogs(), !right.canOwnLogs()); order != 0 {
+				return order
+			}
 			if order := compareBooleans(left.Faulty, right.Faulty); order != 0 {
 				return order
 			}
@@ -57,7 +60,7 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 		})
 	}
 	for log, ownerID := range next {
-		if ownerID == "" && !findTarget().Faulty {
+		if ownerID == "" && findTarget().canOwnLogs() {
 			next[log] = findTarget().ID
 			addLogs(next[log], 1)
 		}
@@ -75,6 +78,8 @@ func PlanLogs(nodes []Node, current []string, rebalance bool) []string {
 	}
 	return next
 }
+
+func (n *Node) canOwnLogs() bool { return !n.Faulty || n.HasOnlyDiskFault }
 
 // canTakeLogs reports whether a log may move to the node although its owner works.
 func (n *Node) canTakeLogs() bool {

@@ -54,6 +54,8 @@ type Node struct {
 	// IsLastResort marks a faulty node that only the leader is known not to reach. It gets a shard that has no other
 	// running node and no other candidate.
 	IsLastResort bool
+	// HasOnlyDiskFault marks a faulty node that can own a log, which needs no disk. It gets one that no other node can take.
+	HasOnlyDiskFault bool
 	// IsEjected marks a node that is much slower than its peers. It owns logs only if no other node can.
 	IsEjected bool
 	Leader    bool

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,5 +47,17 @@ func TestStalledDisksOfAllQueryNodesMoveNoReplica(t *testing.T) {
 		time.Sleep(3 * replicaFailureTimeout)
 		require.Empty(c, c.getDirective("query-2").GetReplicas())
 		require.Zero(c, c.getStatus().GetIncompleteShardCount())
+	})
+}
+
+func TestLogNodeWithAStalledDiskTakesTheLogsOfACrashedPeer(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.setDiskStalled("log-0", true)
+		time.Sleep(10 * time.Second)
+		require.Contains(c, c.getFault("log-0"), "cache disk")
+		c.stopNode("log-1")
+		time.Sleep(30 * time.Second)
+		require.Equal(c, slices.Repeat([]string{"log-0"}, testLogCount), c.listLogOwners())
 	})
 }
