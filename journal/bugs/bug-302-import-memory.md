@@ -46,3 +46,6 @@ so a node with little memory requests flushes earlier. The table has imports of 
 | 250 MiB | 3 of 3, with only the load's reservation | 2 of 4 | Timeout after 30 s | The same |
 
 **Remaining.** At 250 MiB, that import can still end a node (`test/knownbugs/cases/import_ends_query_node_at_low_data_limit.py`), and at 300 MiB a node has mapped its whole limit. A released owner ignores the limit of pushes. A read has at least the shard's records of one chunk, up to 64 MiB.
+
+**With spilled rows.** That import at 250 MiB still ended a node in 2 of 13 runs of 0.8.0. Its rows have 32 bytes of vector, so most of their memory is keys, history and lists, which are not spilled.
+Six of the runs recorded the nodes: they mapped 87 MiB when idle, and up to 229 MiB after 2 million rows, when the import reached its timeout. None of those six crashed, so the allocation that fails is unknown.

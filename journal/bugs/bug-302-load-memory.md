@@ -44,3 +44,6 @@ reads its keys once per part (`TestTombstonesThatExceedTheBudgetAreAppliedInPart
 If every serving replica of a shard reports that, proxies refuse the collection's inserts and upserts. It differs from the withdrawn attempt in three ways. Its threshold is 72% of the usable memory instead of 32%, it counts no tombstones and no optional index, and it admits deletes.
 A node between 72% and 90% took rows before, without any index, and is now refused them. Coordinators and proxies of earlier releases ignore the report. `TestNewRowsAreRefusedBeforeARestartCannotLoadThem` replaces the expected failure;
 `TestRouteIsAtTheRowLimitOnlyWhileEveryReplicaOfAShardIs` and `TestCollectionAtTheRowLimitAcceptsOnlyDeletes` cover the rest of the path.
+With 4.85 million rows and query nodes restarted at 150 MiB, every row loaded, an insert was refused, deletes worked, and the insert succeeded after their compaction (one run). During an import at that limit, the loads were refused first, at 2.9 million rows, because the unflushed rows had half of the heap; a restart ended that.
+
+Six collections of about 400 to 640 MB, with vectors, strings, JSON, arrays, sparse vectors and BM25, were each filled, merged, given four long defaults, deleted from and restarted under an `RLIMIT_DATA` of 600 MiB, once and without a crash.
