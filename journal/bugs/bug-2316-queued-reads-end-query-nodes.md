@@ -6,8 +6,10 @@
 
 **Cause.** A node kept every request that it had received. Its queues were bounded by count and by estimated time, and each proxy bounded only its own calls. By reading, each connection also had a buffer for a whole frame, and decoded filters counted nowhere.
 
-**Fix.** The unanswered requests of all connections share an eighth of the memory limit, by their decoded and compiled size. Large ones get half of that, so they refuse no small read, and one always fits. The excess is answered as overloaded.
+**Fix.** The unanswered requests of all connections are counted by their decoded and compiled size. Small, large and oversized ones each have a sixteenth of the memory limit, and one of each always fits. The excess is answered as overloaded.
 Large frames wait for a sixteenth of the limit before their buffer is allocated. They cannot be refused there, because a request's ID is at its end.
+
+**Regression.** The first version had one counter. An independent tester (a model) of memory showed that one filter of a million values then made 6% of another collection's single searches fail on nodes of 1 GiB.
 
 **Tests.** `internal/role/query/request_memory_test.go`. In the finder's case the nodes peaked at 477 MiB and answered 4 of the 320 calls; on a host with a load average above 100 they answered none in time.
 

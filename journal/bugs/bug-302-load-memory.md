@@ -40,7 +40,8 @@ reads its keys once per part (`TestTombstonesThatExceedTheBudgetAreAppliedInPart
 
 [Another entry](bug-302-import-memory.md) covers the crashes in that tester's import.
 
-**Row limit.** Since 0.8.0, a node reports `is_at_row_limit` once its first loads would take 80% of the heap that loads may have: 12 bytes per stored or unflushed row, 8 more per term index, and the largest build of one.
+**Row limit.** Since 0.8.0, a node reports `is_at_row_limit` once its first loads would take 80% of the heap that loads may have: 12 bytes per stored or unflushed row, and 8 more per term index.
+The first version added the largest build of a term index. An independent tester (a model) of memory showed that one segment of 56,000 sparse rows then made nodes of 1 GiB refuse all inserts, although further rows do not enlarge that build (`TestLoadEstimateOfSparseRowsIsIndependentOfTheirTerms`).
 If every serving replica of a shard reports that, proxies refuse the collection's inserts and upserts. It differs from the withdrawn attempt in three ways. Its threshold is 72% of the usable memory instead of 32%, it counts no tombstones and no optional index, and it admits deletes.
 A node between 72% and 90% took rows before, without any index, and is now refused them. Coordinators and proxies of earlier releases ignore the report. `TestNewRowsAreRefusedBeforeARestartCannotLoadThem` replaces the expected failure;
 `TestRouteIsAtTheRowLimitOnlyWhileEveryReplicaOfAShardIs` and `TestCollectionAtTheRowLimitAcceptsOnlyDeletes` cover the rest of the path.

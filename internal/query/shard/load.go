@@ -35,12 +35,13 @@ const maxUnspilledReplayBytes = 16 << 20
 // segmentRowBytes is the memory of a segment's row in its deletes and its vector indexes.
 const segmentRowBytes = 5
 
-// EstimateLoadBytes returns the heap that a first load of the current rows retains, and the most that it takes beside that.
-func (r *Replica) EstimateLoadBytes() (retainedBytes, transientBytes int64) {
+// EstimateLoadBytes returns the heap that a first load of the current rows retains. It omits the build of a term
+// index, which further rows do not enlarge.
+func (r *Replica) EstimateLoadBytes() (retainedBytes int64) {
 	const lengthSumBytes = 8
 	view := r.view.Load()
 	if view == nil {
-		return 0, 0
+		return 0
 	}
 	rowBytes := int64(segmentRowBytes + keyindex.SetRowBytes)
 	for _, terms := range view.GetUnflushedPart().Terms {
@@ -51,10 +52,7 @@ func (r *Replica) EstimateLoadBytes() (retainedBytes, transientBytes int64) {
 	for index := range view.Parts {
 		retainedBytes += int64(view.Parts[index].RowCount) * rowBytes
 	}
-	for _, segment := range view.segments {
-		transientBytes = max(transientBytes, int64(segment.termBuildBytes))
-	}
-	return retainedBytes, transientBytes
+	return retainedBytes
 }
 
 // LoadManifest replaces the replica's segments with those of manifest, and indexes the unflushed

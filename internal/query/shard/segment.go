@@ -33,8 +33,6 @@ type openSegment struct {
 	verifier  filecache.BlockVerifier
 	// files has the bytes from which reader reads.
 	files [][]byte
-	// termBuildBytes is the largest demand of the builds of Terms.
-	termBuildBytes int
 	// ranges is indexed by column.
 	ranges []columnRanges
 }

@@ -119,6 +119,11 @@ func TestTermIndexOfASegmentIsInAFileUntilItIsSearched(t *testing.T) {
 	require.NotZero(t, view.FindResidentColumns(0)&filter.GetColumnSet(1))
 }
 
+func TestLoadEstimateOfSparseRowsIsIndependentOfTheirTerms(t *testing.T) {
+	c, _, _, _ := loadSparseSegment(t)
+	require.EqualValues(t, (12+8)*wideSegmentRowCount, c.loadWithoutUpdates().EstimateLoadBytes())
+}
+
 func TestSparseSearchFailsIfItsTermIndexHasChangedSilently(t *testing.T) {
 	const postingBytes, termEntryBytes = 8, 24
 	// The offsets from the first posting are those of the last posting's value and of the term's first posting index.

@@ -66,7 +66,6 @@ func (l *loader) indexTerms(ctx context.Context, target *openSegment) error {
 	for _, source := range listTermColumns(l.getSchema()) {
 		if values := &target.Table.Columns[source.columnIndex]; target.Terms[source.columnIndex] == nil {
 			demandBytes := text.EstimateBuildBytes(source.analyzer, values, &checkpoint)
-			target.termBuildBytes = max(target.termBuildBytes, demandBytes)
 			err := memory.RunAllocation(ctx, memory.Essential, demandBytes, func() error {
 				target.Terms[source.columnIndex] = text.BuildIndex(source.analyzer, values, &checkpoint)
 				target.VerifyColumn(source.columnIndex, &checkpoint)

@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// Unanswered reads may take 1/requestMemoryDivisor of the memory limit. Those above maxSmallRequestBytes get half of
-	// that, so that a burst of them refuses no small one.
-	requestMemoryDivisor = 8
+	// Unanswered reads form three classes, each of which may take 1/requestMemoryDivisor of the memory limit, so that a
+	// request refuses no much smaller one. Small ones have up to maxSmallRequestBytes, and oversized ones exceed half of
+	// a class's memory.
+	requestMemoryDivisor = 16
 	maxSmallRequestBytes = 64 << 10
 	// The scheduler's bound on the number of reads suffices for frames up to maxUncountedFrameBytes.
 	maxUncountedFrameBytes = 1 << 10
-	// Up to minRequestLimitBytes, an admission does not read the memory limit, which takes a lock.
+	// Up to minRequestLimitBytes, the admission of a small request does not read the memory limit, which takes a lock.
 	minRequestLimitBytes = 4 << 20
 	// Large frames that are being received and decoded may take 1/receiveMemoryDivisor of the memory limit, which is
 	// divided into receiveUnitCount units because it can change.
@@ -27,30 +28,30 @@ const (
 
 // requestMemory bounds the requests of all connections. Each proxy bounds only its own.
 type requestMemory struct {
-	getLimitBytes func() int64
-	admittedBytes atomic.Int64
-	receiveUnits  *semaphore.Weighted
+	getLimitBytes                          func() int64
+	smallBytes, largeBytes, oversizedBytes atomic.Int64
+	receiveUnits                           *semaphore.Weighted
 }
 
 func newRequestMemory(getLimitBytes func() int64) *requestMemory {
 	return &requestMemory{getLimitBytes: getLimitBytes, receiveUnits: semaphore.NewWeighted(receiveUnitCount)}
 }
 
-// tryAdmit adds byteCount to admittedBytes if it fits. A large request also fits if it would be the only one.
-func (m *requestMemory) tryAdmit(byteCount int64) (isAdmitted bool) {
-	totalBytes := m.admittedBytes.Add(byteCount)
-	if totalBytes <= minRequestLimitBytes {
-		return true
+// tryAdmit adds byteCount to the counter of its class and returns that, or nil if it does not fit. The only request of a
+// class always fits.
+func (m *requestMemory) tryAdmit(byteCount int64) (class *atomic.Int64) {
+	if class = &m.smallBytes; byteCount > maxSmallRequestBytes {
+		if class = &m.largeBytes; 2*byteCount > m.getLimitBytes()/requestMemoryDivisor {
+			class = &m.oversizedBytes
+		}
 	}
-	limitBytes := m.getLimitBytes() / requestMemoryDivisor
-	if byteCount > maxSmallRequestBytes {
-		limitBytes /= 2
+	totalBytes := class.Add(byteCount)
+	if totalBytes <= minRequestLimitBytes || totalBytes == byteCount ||
+		totalBytes <= m.getLimitBytes()/requestMemoryDivisor {
+		return class
 	}
-	if totalBytes <= limitBytes || totalBytes-byteCount <= minRequestLimitBytes {
-		return true
-	}
-	m.admittedBytes.Add(-byteCount)
-	return false
+	class.Add(-byteCount)
+	return nil
 }
 
 // estimateRequestBytes returns the memory of a request from the decoding of its frame to its response.
@@ -92,11 +93,9 @@ func (r *read) admitRequestMemory(frameBytes int) (isAdmitted bool) {
 	if frameBytes <= maxUncountedFrameBytes {
 		return true
 	}
-	byteCount := estimateRequestBytes(r.request, frameBytes)
-	if isAdmitted = r.connection.component.requests.tryAdmit(byteCount); isAdmitted {
-		r.requestBytes = byteCount
-	}
-	return isAdmitted
+	r.requestBytes = estimateRequestBytes(r.request, frameBytes)
+	r.requestClass = r.connection.component.requests.tryAdmit(r.requestBytes)
+	return r.requestClass != nil
 }
 
 // receiveReservation is the memory of the large frame that one connection is receiving.

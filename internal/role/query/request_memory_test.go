@@ -56,7 +56,7 @@ func TestWaitingReadsOfAllConnectionsShareAMemoryLimit(t *testing.T) {
 					sendWaitingRead(large)
 				}
 				sendWaitingRead(&seguepb.ReadRequest{Search: &seguepb.Search{Vectors: make([]byte, 4096)}})
-				const admittedCount = limitBytes / requestMemoryDivisor / 2 / requestBytes
+				const admittedCount = limitBytes / requestMemoryDivisor / requestBytes
 				require.Len(f.t, responses, connectionCount-admittedCount)
 				for range len(responses) {
 					require.Equal(f.t, seguepb.ReadError_READ_ERROR_OVERLOADED, (<-responses).GetError())
@@ -65,16 +65,20 @@ func TestWaitingReadsOfAllConnectionsShareAMemoryLimit(t *testing.T) {
 				f.component.scheduler.StartWorkers()
 				time.Sleep(2 * time.Second)
 				require.Len(f.t, responses, admittedCount+1)
-				require.Zero(f.t, f.component.requests.admittedBytes.Load())
+				require.Zero(f.t, f.component.requests.smallBytes.Load()+f.component.requests.largeBytes.Load())
 			})
 		})
 	}
 }
 
-func TestRequestAboveTheLimitIsAdmittedAlone(t *testing.T) {
+func TestRequestAboveTheLimitIsAdmittedAloneAndRefusesNoSmallerOne(t *testing.T) {
 	requests := newRequestMemory(func() int64 { return 100 << 20 })
-	require.True(t, requests.tryAdmit(50<<20))
-	require.False(t, requests.tryAdmit(50<<20))
+	require.NotNil(t, requests.tryAdmit(50<<20))
+	require.Nil(t, requests.tryAdmit(50<<20))
+	for range 3 {
+		require.NotNil(t, requests.tryAdmit(1<<20))
+		require.NotNil(t, requests.tryAdmit(4<<10))
+	}
 }
 
 func TestLargeFramesOfAllConnectionsAreReceivedWithinAMemoryLimit(t *testing.T) {

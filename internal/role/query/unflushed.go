@@ -285,16 +285,11 @@ func (l *unflushedLimiter) applyLimits() (isNearLimit bool) {
 // exceedsRowLimit reports whether the first loads of replicas would take more than maxLoadPercent of their heap. A
 // running node loads only each flush, so without this limit it would accept rows that it cannot load again.
 func (l *unflushedLimiter) exceedsRowLimit(replicas map[replicaKey]*replica) bool {
-	var totalBytes, maxTransientBytes int64
+	var totalBytes int64
 	for _, held := range replicas {
-		retainedBytes, transientBytes := held.shard.EstimateLoadBytes()
-		totalBytes, maxTransientBytes = totalBytes+retainedBytes, max(maxTransientBytes, transientBytes)
+		totalBytes += held.shard.EstimateLoadBytes()
 	}
-	return 100*float64(
-		totalBytes+maxTransientBytes,
-	) > maxLoadPercent*float64(
-		l.budget.GetHeapLimitBytes(memory.Essential),
-	)
+	return totalBytes > l.budget.GetHeapLimitBytes(memory.Essential)*maxLoadPercent/100
 }
 
 // flushLargestCollections ensures that collections with at least excessBytes in total are being flushed.
