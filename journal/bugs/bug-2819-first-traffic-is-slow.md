@@ -12,8 +12,9 @@
 The query nodes used 16 CPU ms per search instead of 6.6: they ran at effort 8, and built the structures of a first use. Nothing is stored for a collection that nobody has searched. `needs.listSearchedTargets` orders codes only for a use that a read has confirmed,
 and `Replica.copySearchedRanges` makes only columns resident that a search has used.
 
-**Left to try.** Once a collection's writes and compactions are idle, make its vectors resident and order the codes of the guessed fields, as optional memory, and calibrate the effort with stored vectors as queries. That avoids the repetition during a bulk load, but not
-[the memory for idle collections](../search/cold-traffic.md#options). `TestCodesAreOrderedByAFieldOnceASearchHasFilteredOnIt` asserts today's rule, and would change with it.
+**Tried.** [Preparing a collection once its writes are idle](../search/cold-traffic.md#preparing-an-idle-collection) saves a quarter of the first second's CPU time. It comes too late for traffic that follows a large load at once, and is not applied.
+
+**Left to try.** Let the leader start that preparation at the end of a first load's indexing. `TestCodesAreOrderedByAFieldOnceASearchHasFilteredOnIt` asserts today's rule, and would change with it.
 
 **Tests.** `TestEffortsAndFilterUsesSurviveARestartOfAllNodesUnlessTheirValueIsDamaged`, `TestOutdatedStoredEffortsDoNotChangeThoseOfRunningProxies`, `TestSearchThatWasParkedWithoutAConnectionGetsItsEffort`.
 `TestKnownBugReplicaThatWasNeverSearchedLacksItsOrderedCodes` is an expected failure, and the same check passes after one search. It covers neither the resident vectors nor the effort.

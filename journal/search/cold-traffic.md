@@ -42,3 +42,23 @@ All servers were killed under 800 searches/s on 1.5 million rows, six times. Bef
 A search that waited for a shard is also prepared again when it is released. Without a connected replica it had effort 8 and the larger probes. That change was not measured by itself.
 
 **What remains.** The very first traffic of a collection has nothing to restore. It still costs the extra CPU second for each 3 million rows of a node, and a second at effort 8.
+
+## Preparing an idle collection
+
+[This patch](cold-traffic-idle-preparation.patch) makes the vectors resident, and orders the codes of the guessed fields, when the idle rebuild runs and no filter use is known. That avoids the repetition during a bulk load.
+
+`headline` with 1.5 million rows on one query node of 2 cores, and 1,000 searches/s after 30 s without traffic. The two builds ran at the same time on a shared host, twice.
+
+| | Unchanged | With the patch |
+| --- | --- | --- |
+| CPU seconds of the node in the first second | 0.87, 0.83 | 0.64, 0.57 |
+| The same in the fourth | 0.46, 0.47 | 0.34, 0.39 |
+| p99 of the first second, ms | 55, 21 | 35, 11 |
+| RSS of the idle node, MiB | 1,294, 1,259 | 1,405, 1,401 |
+
+It saves about a quarter of the first second, and the effort and the audits remain. **It is not applied:**
+
+- The idle delay is 10 µs per row, which is over 80 s for a shard of the full-size run. That run waited only 8 s for the cluster to settle, so the patch would probably have come too late.
+- A restarted node does not know that a collection was never searched. In a rolling restart it would copy every idle collection, and those copies would rank like the ones in use. That was not measured.
+
+A trigger that suits both would be the end of the indexing of a collection's first load, which only the leader knows.

@@ -57,3 +57,17 @@ We had guessed that a high difficulty is rare among ordinary queries. Queries ou
 That is 1 to 3% more. An earlier pair ran one after the other, under different loads of the host, and had 1,359 and 1,615. The full size was not measured.
 
 **A fault of the first version.** It assumed that the sampler returns distinct indexes, but two windows can select one vector. Both proxies of one benchmark run ended after 2 s. Their logs were not kept; a test of that input panicked.
+
+## A low sample in a rolling restart
+
+In [the full-size run of 0.8.0](../measurements/where-the-time-goes-in-0.8.0.md), 80 samples of the restart had a recall of 0.953, while `status` showed 0.971 to 0.982. **The cause is not known.**
+
+| Suspect | Finding |
+| --- | --- |
+| The effort | Its mean was 5.0 before, during and after the restart. |
+| The restart | Not reproduced with 1.5 million rows on 6 query nodes: 0.986 in 1,929 samples before it, and 0.986 in 571 during it. |
+| Chance | The four stages had 0.968, 0.953, 0.983 and 0.969, and together 0.968. At 2 million rows, a query's recall has a standard deviation of 0.05, and 80 samples around 0.974 fall to 0.953 once in 2,000 times. The spread of the four needs a deviation of 0.11. The single samples were not kept, so we cannot tell whether that size has it. |
+| The hot region | Not excluded. Half of the queries come from 2% of the space, which moves, so each stage has other ones. Audits sample them too, but average about 500. |
+| Rows that the reference of an audit also misses | Not excluded. It reads 2 million rows, or 8 times the default's lists, which is a far smaller share at 250 million. That would raise `status` in every stage. |
+
+A full-size run with 600 samples per stage would tell these apart.

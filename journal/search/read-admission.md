@@ -247,6 +247,27 @@ The changes were chosen on seeds 1 to 40, and the last of them on the others too
 
 So **the bounds still fail for 1 to 2% of other seeds.** Among 41 to 80, `TestBurstOfEightSecondsRefusesNoRead` also failed once, and no other test did. Each proxy decides by the ratio of its own share. A verdict that the query nodes pass on to all proxies would remove that cause, and was not built.
 
+## The benchmark on a shared host
+
+`overload --rows 600000 --query-cores 1 --search-rate 500 --write-rate 500 --baseline 6s`, three runs with the controller above, on 32 cores at a load average of 72 to 81. No search failed, and none was refused after the surge.
+
+| | Seed 1 | Seed 2 | Seed 3 | Target |
+| --- | --- | --- | --- | --- |
+| Goodput, of a capacity of 5,350, 5,400 and 5,019 searches/s | 101% | 102% | **87%** | 90% |
+| Admitted p99, ms | **97** | **57** | **128** | 50 |
+| The other collection's p99 in the surge, of its baseline | **10.2** | 1.6 | **18.7** | 2 |
+| The same beside scans | 1.3 | 1.3 | **3.1** | 2 |
+| p99 of the loopback echo in the surge's seconds, ms | 8 to 27 | 0.4 to 6 | 3 to 59 | |
+| Cores that the two query nodes got | 1.7 to 1.8 | 1.9 to 2.0 | 1.6 to 2.0 | |
+
+**No run met all targets.** Two things stand in the way.
+
+- **The host.** In the first and third runs, an echo that passes through no server took several times the other collection's whole allowance, and the nodes did not get their cores. The run with a fast echo met the other four targets.
+- **The start of the surge.** The verdict takes at least 75 ms, and the reads that start before it are over 1% of the answers of 6 s. Without any host, the simulation of that capacity and duration has a p99 of 29 to 59 ms in 11 seeds.
+  At the full scenario's 10,000 searches/s for 10 s, it has 21 to 37 ms. An earlier verdict would take a stall for a surge.
+
+The full scenario needs an idle host, and was not run.
+
 ## Limits
 
 - A proxy that cannot even refuse as fast as reads arrive delays all of them in its sockets. With 2 processors on a saturated host, 4 times the capacity delayed strong reads by 3.3 s before the deferral, and by 6.2 s with it (one run each).

@@ -1,0 +1,12 @@
+# BUG-2835: the scenario `overload` misses its targets (open)
+
+**Finder.** The project's own benchmark runs.
+
+**Symptom.** In a surge, the admitted p99 was 296 and 2,156 ms against 50, and another collection's p99 rose 4 to 5 times.
+
+**Cause.** In those runs, the surge was only 1.5 times the real capacity, and such a burst waits instead of being refused. [BUG-2843](bug-2843-simulations-pass-by-their-seed.md) fixed the cases in which one of two proxies missed a surge.
+
+**State.** [Three small runs](../search/read-admission.md#the-benchmark-on-a-shared-host) had an admitted p99 of 57 to 128 ms. The host and the time until the verdict explain that. The full scenario was not run again.
+Verdicts are still not shared among proxies, and a proxy still decodes a request before it refuses it.
+
+**Tests.** The simulations of `readqueue_test.go`.
