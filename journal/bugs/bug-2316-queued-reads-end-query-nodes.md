@@ -10,7 +10,8 @@
 Large frames wait for a sixteenth of the limit before their buffer is allocated. They cannot be refused there, because a request's ID is at its end.
 
 **Regression.** The first version had one counter. An independent tester (a model) of memory showed that one filter of a million values then made 6% of another collection's single searches fail on nodes of 1 GiB.
+The same tester stalled a proxy within a frame of 37 MB, which blocked the other proxies until its connection timed out. A frame now takes at most three quarters of the receive memory, for at most a second.
 
 **Tests.** `internal/role/query/request_memory_test.go`. In the finder's case the nodes peaked at 477 MiB and answered 4 of the 320 calls; on a host with a load average above 100 they answered none in time.
 
-**Cost.** A small node absorbs less of a burst: through one proxy, 18 of those calls succeeded, and 36 before (one run each). Two atomic additions for a request above 1 KiB. A proxy that is paused within a large frame keeps its share until its connection times out, after 15 to 20 s. If that frame has a thirty-second of the node's memory, the large frames of other proxies wait for it, with the reads behind them.
+**Cost.** A small node absorbs less of a burst: through one proxy, 18 of those calls succeeded, and 36 before (one run each). Two atomic additions for a request above 1 KiB. A proxy that stalls within a very large frame delays the next such frame of another proxy by a second.

@@ -2,7 +2,9 @@ package query
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,6 +24,9 @@ const (
 	// Large frames that are being received and decoded may take 1/receiveMemoryDivisor of the memory limit, which is
 	// divided into receiveUnitCount units because it can change.
 	receiveMemoryDivisor, receiveUnitCount = 16, 1 << 10
+	// One frame takes at most maxFrameUnitCount, and only for receiveTimeout, so that a proxy that stalls within a frame
+	// does not stop the others. Such a proxy keeps only its buffer.
+	maxFrameUnitCount, receiveTimeout = receiveUnitCount * 3 / 4, time.Second
 	// The memory of a decoded and compiled node of a filter, of one of its constants, and of a term of a sparse query.
 	filterNodeBytes, filterValueBytes, queryTermBytes = 512, 128, 48
 )
@@ -102,7 +107,9 @@ func (r *read) admitRequestMemory(frameBytes int) (isAdmitted bool) {
 type receiveReservation struct {
 	node       *requestMemory
 	frameBytes int
-	unitCount  int64
+	// releaseUnits is set while frameBytes is, and runs at most once.
+	releaseUnits func()
+	expiry       *time.Timer
 }
 
 // waitForMemory waits only for other receptions. A refusal is impossible, because a request's ID is at its end.
@@ -110,11 +117,12 @@ func (r *receiveReservation) waitForMemory(ctx context.Context, frameBytes int) 
 	r.release()
 	unitBytes := r.node.getLimitBytes()/receiveMemoryDivisor/receiveUnitCount + 1
 	// The decoder copies the frame.
-	unitCount := min(2*int64(frameBytes)/unitBytes, receiveUnitCount)
+	unitCount := min(2*int64(frameBytes)/unitBytes, maxFrameUnitCount)
 	if r.node.receiveUnits.Acquire(ctx, unitCount) != nil {
 		return false
 	}
-	r.frameBytes, r.unitCount = frameBytes, unitCount
+	r.frameBytes, r.releaseUnits = frameBytes, sync.OnceFunc(func() { r.node.receiveUnits.Release(unitCount) })
+	r.expiry = time.AfterFunc(receiveTimeout, r.releaseUnits)
 	return true
 }
 
@@ -129,7 +137,8 @@ func (r *receiveReservation) releaseIfReceived(frames [][]byte) {
 
 func (r *receiveReservation) release() {
 	if r.frameBytes > 0 {
-		r.node.receiveUnits.Release(r.unitCount)
-		r.frameBytes, r.unitCount = 0, 0
+		r.expiry.Stop()
+		r.releaseUnits()
+		r.frameBytes = 0
 	}
 }

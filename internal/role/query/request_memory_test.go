@@ -99,3 +99,18 @@ func TestLargeFramesOfAllConnectionsAreReceivedWithinAMemoryLimit(t *testing.T) 
 		require.True(t, isReserved.Load())
 	})
 }
+
+func TestStalledFrameDelaysOnlyOtherOversizedFramesAndOnlyBriefly(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		requests, startTime := newRequestMemory(func() int64 { return 1 << 30 }), time.Now()
+		stalled, other := receiveReservation{node: requests}, receiveReservation{node: requests}
+		require.True(t, stalled.waitForMemory(t.Context(), 64<<20))
+		require.True(t, other.waitForMemory(t.Context(), 1<<20))
+		require.Zero(t, time.Since(startTime))
+		require.True(t, other.waitForMemory(t.Context(), 64<<20))
+		require.Equal(t, receiveTimeout, time.Since(startTime))
+		stalled.release()
+		other.release()
+		require.True(t, requests.receiveUnits.TryAcquire(receiveUnitCount))
+	})
+}
