@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -91,7 +92,8 @@ func TestExportHasTheRowsThatMoveIntoANewPartition(t *testing.T) {
 			require.True(t, isRefusal(err, milvusapi.ErrCollectionNotLoaded), "%v", err)
 		} else {
 			require.NoError(t, err)
-			require.Equal(t, twoRows, bulktest.ReadFile(t, path))
+			expected := strings.ReplaceAll(twoRows, "}\n", `,"$partition":"tuesday"}`+"\n")
+			require.Equal(t, expected, bulktest.ReadFile(t, path))
 		}
 	}
 }
