@@ -6,10 +6,7 @@ import (
 )
 
 // ViewSet is the views of the running search iterators on one replica. Once its rows have changed, a view cannot be built
-// again, so no planned operation removes the last copy.
-//
-// Invariant: one plan removes at most one serving replica of a shard with views. The views that are not needed have a
-// second copy, which can be on any other replica.
+// again, so no plan removes the last copy of a needed view. The caller checks the other views before the replica ends.
 type ViewSet struct {
 	// IDs is equal on replicas that have the same view.
 	IDs []uint64
@@ -17,30 +14,38 @@ type ViewSet struct {
 	NeededCount int
 	// HasUnlistedView is set if IDs lacks a view that must stay.
 	HasUnlistedView bool
-	// IsOutdated is set until the replica has reported the views that began under an earlier routing.
-	IsOutdated bool
+}
+
+// HasLastView reports whether a needed view is unlisted, or mayEnd is false for its index in IDs.
+func (s ViewSet) HasLastView(mayEnd func(index int) bool) bool {
+	for index := range s.NeededCount {
+		if !mayEnd(index) {
+			return true
+		}
+	}
+	return s.HasUnlistedView
 }
 
 // hasLastView reports whether the replica of key on n has a needed view that none of others has.
 func (n *Node) hasLastView(key ShardKey, others []*Node) bool {
 	own := n.Views[key]
-	return own.IsOutdated || own.HasUnlistedView ||
-		slices.ContainsFunc(own.IDs[:own.NeededCount], func(id uint64) bool {
-			return !slices.ContainsFunc(others, func(other *Node) bool {
-				return other != n && slices.Contains(other.Views[key].IDs, id)
-			})
+	return own.HasLastView(func(index int) bool {
+		return slices.ContainsFunc(others, func(other *Node) bool {
+			return other != n && slices.Contains(other.Views[key].IDs, own.IDs[index])
 		})
+	})
+}
+
+// DescribeViewBlocker returns the blocker of a permit that waits for a view of the shard with key.
+func DescribeViewBlocker(key ShardKey) string {
+	return fmt.Sprintf("a running search iterator needs its replica of %s, for at most 10 minutes", key)
 }
 
 // findViewBlocker names a shard whose search iterator would expire if node stopped, or returns "".
 func (p *drainPlanner) findViewBlocker(node *Node) string {
 	for _, margin := range p.marginsByNode[node.ID] {
-		own := node.Views[margin.key]
-		if own.IsOutdated {
-			return "it has yet to report its running search iterators"
-		}
-		if margin.hasGrant && len(own.IDs) > 0 || node.hasLastView(margin.key, margin.servingNodes) {
-			return fmt.Sprintf("a running search iterator needs its replica of %s, for at most 10 minutes", margin.key)
+		if node.hasLastView(margin.key, margin.servingNodes) {
+			return DescribeViewBlocker(margin.key)
 		}
 	}
 	return ""

@@ -13,7 +13,7 @@ type Holder struct {
 	// Address is empty for a node that has not registered in this term.
 	Address           string
 	IsLive, IsServing bool
-	// HasPermit is set from the grant of a drain permit, and IsStopping from SIGTERM.
+	// HasPermit is set from the grant of a drain permit or the plan to drop the replica, and IsStopping from SIGTERM.
 	HasPermit, IsStopping bool
 }
 

@@ -12,13 +12,15 @@ import (
 	"github.com/segue-db/segue/api/seguepb"
 )
 
-// iteratorStream starts search iterators without a pause. Each has a view on two random nodes of the first shard's
+// iteratorStream starts search iterators without a pause. Each has a view on viewCount random nodes of the first shard's
 // route, which no node can rebuild. The cluster's mutex guards its fields.
 type iteratorStream struct {
 	cluster *testCluster
 	random  *rand.Rand
 	nextID  uint64
 	running map[uint64]*simulatedIterator
+	// viewCount is 1 if each copy of a view fails.
+	viewCount int
 }
 
 type simulatedIterator struct {
@@ -28,6 +30,7 @@ type simulatedIterator struct {
 
 func newIteratorStream(c *testCluster) *iteratorStream {
 	stream := &iteratorStream{cluster: c, random: rand.New(rand.NewPCG(1, 0)), running: map[uint64]*simulatedIterator{}}
+	stream.viewCount = 2
 	c.runLocked(func() {
 		for _, member := range c.nodes {
 			member.extendReport = func(report *seguepb.NodeReport) {
@@ -60,7 +63,7 @@ func (s *iteratorStream) runUntil(description string, condition func() bool) {
 		c.runLocked(func() {
 			addresses := c.nodes["proxy-0"].directive.GetRouting().GetCollections()[0].GetShards()[0].GetAddresses()
 			started := &simulatedIterator{startTime: time.Now()}
-			for _, index := range s.random.Perm(len(addresses))[:min(2, len(addresses))] {
+			for _, index := range s.random.Perm(len(addresses))[:min(s.viewCount, len(addresses))] {
 				started.nodes = append(started.nodes, c.nodes[addresses[index]])
 			}
 			s.nextID++
@@ -85,6 +88,12 @@ func (s *iteratorStream) runFor(duration time.Duration) {
 }
 
 func TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream(t *testing.T) {
+	t.Run("with copies", func(t *testing.T) { runPlannedOperations(t, 2) })
+	t.Run("without copies", func(t *testing.T) { runPlannedOperations(t, 1) })
+}
+
+func runPlannedOperations(t *testing.T, viewCount int) {
+	t.Helper()
 	for name, test := range map[string]struct {
 		replicaCount, departingCount int
 		isDecommission, splitsShard  bool
@@ -95,6 +104,7 @@ func TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream(t *testing.T) {
 		"split during a decommission":                 {1, 1, true, true},
 		"split during a decommission of two replicas": {2, 2, true, true},
 		"restart of the only replica":                 {1, 1, false, false},
+		"restart of one of two replicas":              {2, 1, false, false},
 		"split during a restart":                      {1, 1, false, true},
 		"restart of two of eight replicas":            {8, 2, false, false},
 	} {
@@ -104,6 +114,7 @@ func TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream(t *testing.T) {
 				collectionID := c.createCollection("items", 1)
 				route := c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()[0]
 				departingIDs, stream := route.GetAddresses()[:test.departingCount], newIteratorStream(c)
+				stream.viewCount = viewCount
 				stream.runFor(5 * time.Second)
 				request := &seguepb.DrainNodesRequest{NodeIds: departingIDs, Decommission: test.isDecommission}
 				require.NoError(c, c.getTerm().scheduler.setDrainRequests(request))

@@ -16,16 +16,13 @@ type viewHoldKey struct {
 	shard  placement.ShardKey
 }
 
-// viewHold is the wait of a departing replica for its search iterators. The replicas of a shard depart one at a time, so an
-// iterator that begins after startTime has a second view on a peer that stays, and does not extend the wait. Each change
-// of the peers starts a new hold. See journal/search/departing-replicas.md.
+// viewHold delays the departure of a replica for the search iterators that had begun at startTime, so that the replica
+// serves during most of its wait. A later iterator nearly always has a second view on a peer, and the departure waits for
+// the others. Each change of the peers starts a new hold.
 type viewHold struct {
-	// peerIDs are the other serving holders without a permit. The routing has them from the pass with revision.
-	peerIDs    []string
-	revision   uint64
-	changeTime time.Time
-	// routedTime is when every proxy had that routing, and startTime that of the node's next report. Both begin as zero.
-	routedTime, startTime time.Time
+	// peerIDs are the other serving holders without a permit.
+	peerIDs   []string
+	startTime time.Time
 }
 
 // addViewsLocked sets the Views of nodes.
@@ -34,7 +31,7 @@ func (s *scheduler) addViewsLocked(nodes []placement.Node, shards []placement.Sh
 	for index := range nodes {
 		plannedNodes[nodes[index].ID] = &nodes[index]
 	}
-	holds, appliedRevision := map[viewHoldKey]viewHold{}, s.getAppliedRoutingRevisionLocked(s.revision-1)
+	holds := map[viewHoldKey]viewHold{}
 	for index := range shards {
 		shard := &shards[index]
 		for holderIndex, id := range s.replicas[shard.Key] {
@@ -44,19 +41,19 @@ func (s *scheduler) addViewsLocked(nodes []placement.Node, shards []placement.Sh
 			}
 			// The zero time precedes every view.
 			var startTime time.Time
-			var set placement.ViewSet
 			// Until the routing has the children of a split, the holds of their parent cover them.
 			if (holderIndex >= shard.ReplicaCount || planned.DrainRequested) && shard.Parent == nil {
 				key := viewHoldKey{id, shard.Key}
-				hold := s.advanceViewHoldLocked(key, appliedRevision, now)
-				if holds[key] = hold; hold.startTime.IsZero() {
-					startTime, set.IsOutdated, s.timerPending = now, node.serving[shard.Key], true
-				} else if now.Sub(hold.startTime) < maxViewHoldTime {
+				hold, isHeld := s.viewHolds[key]
+				if peerIDs := s.listServingPeersLocked(key); !isHeld || !slices.Equal(hold.peerIDs, peerIDs) {
+					hold = viewHold{peerIDs: peerIDs, startTime: now}
+				}
+				if holds[key] = hold; now.Sub(hold.startTime) < maxViewHoldTime {
 					startTime = hold.startTime
 				}
 			}
-			addViews(&set, node.replicas[shard.Key].GetRunningIterations(), node.reportTime, startTime)
-			if len(set.IDs) == 0 && !set.IsOutdated {
+			set := newViewSet(node.replicas[shard.Key].GetRunningIterations(), node.reportTime, startTime)
+			if len(set.IDs) == 0 {
 				continue
 			}
 			if planned.Views == nil {
@@ -68,33 +65,20 @@ func (s *scheduler) addViewsLocked(nodes []placement.Node, shards []placement.Sh
 	s.viewHolds = holds
 }
 
-// advanceViewHoldLocked returns the hold of key for this pass. Every proxy has applied the pass with appliedRevision. One
-// that applies no directive delays a hold for at most handoverTimeout.
-func (s *scheduler) advanceViewHoldLocked(key viewHoldKey, appliedRevision uint64, now time.Time) viewHold {
-	hold, isHeld := s.viewHolds[key]
-	if peerIDs := s.listServingPeersLocked(key); !isHeld || !slices.Equal(hold.peerIDs, peerIDs) {
-		return viewHold{peerIDs: peerIDs, revision: s.revision, changeTime: now}
-	}
-	switch reportTime := s.nodes[key.nodeID].reportTime; {
-	case hold.routedTime.IsZero():
-		if hold.revision <= appliedRevision || now.Sub(hold.changeTime) > handoverTimeout {
-			hold.routedTime = now
-		}
-	case hold.startTime.IsZero() && reportTime.After(hold.routedTime):
-		hold.startTime = reportTime
-	}
-	return hold
-}
-
-// addViews adds running to set, and marks the views that had begun at startTime as needed.
-func addViews(set *placement.ViewSet, running *seguepb.RunningIterations, reportTime, startTime time.Time) {
+// newViewSet returns the views of running, of which those that had begun at startTime are needed.
+func newViewSet(running *seguepb.RunningIterations, reportTime, startTime time.Time) (set placement.ViewSet) {
 	for _, view := range running.GetViews() {
 		set.IDs = append(set.IDs, view.GetId())
-		if !reportTime.Add(-time.Duration(view.GetAgeMs()) * time.Millisecond).After(startTime) {
+		if !reportTime.Add(-getViewAge(view)).After(startTime) {
 			set.NeededCount = len(set.IDs)
 		}
 	}
 	set.HasUnlistedView = running.GetIsTruncated() && set.NeededCount == len(set.IDs)
+	return set
+}
+
+func getViewAge(view *seguepb.RetainedView) time.Duration {
+	return time.Duration(view.GetAgeMs()) * time.Millisecond
 }
 
 // listServingPeersLocked returns viewHold.peerIDs in ascending order.

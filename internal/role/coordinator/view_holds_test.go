@@ -30,8 +30,11 @@ func TestPermitWaitsForTheLastViewOfARunningIterator(t *testing.T) {
 	for name, release := range map[string]func(c *testCluster){
 		"the iterator ends":     func(c *testCluster) { c.setViews("query-0", nil) },
 		"the peer has the view": func(c *testCluster) { c.setViews("query-1", map[uint64]time.Time{1: time.Now()}) },
-		"only a later one runs": func(c *testCluster) { c.setViews("query-0", map[uint64]time.Time{2: time.Now()}) },
-		"the wait is bounded":   func(*testCluster) { time.Sleep(maxViewHoldTime) },
+		"only a later one runs, whose view the peer has": func(c *testCluster) {
+			c.setViews("query-1", map[uint64]time.Time{2: time.Now()})
+			c.setViews("query-0", map[uint64]time.Time{2: time.Now()})
+		},
+		"the wait is bounded": func(*testCluster) { time.Sleep(maxViewHoldTime) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, Config{}, func(c *testCluster) {

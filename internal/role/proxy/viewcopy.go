@@ -8,6 +8,7 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
 
@@ -28,8 +29,7 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 		return
 	}
 	isContinuation := plan.requiredFeatures.Contains(feature.IterationViews)
-	if isContinuation && plan.requiredFeatures.Contains(feature.RetainedViews) &&
-		target.hasFeatures(feature.ConfirmedViews) {
+	if plan.requiredFeatures.Contains(feature.RetainedViews) && target.hasFeatures(feature.ConfirmedViews) {
 		plan.requiredFeatures |= feature.ConfirmedViews
 	}
 	// The first choice must learn that its rebuilt view is right. After a change of the routing, it may have none.
@@ -54,6 +54,53 @@ func (r *reader) finishIteration(collection *milvusapi.Collection, plan readPlan
 	plan.iteration.IsFinished, plan.requiredFeatures = true, plan.requiredFeatures|feature.IterationViews
 	r.sendViewRequest(collection, plan, views)
 	r.startViewCopy(collection, plan, views)
+	// A departing replica is a fallback, and waits for its views.
+	if target, err := r.router.findRoute(collection); err == nil {
+		for _, shard := range target.shards {
+			for plan.fallbackOrdinal < len(shard.nodes)-shard.preferredCount {
+				plan.fallbackOrdinal++
+				r.sendViewRequest(collection, plan, views)
+			}
+		}
+	}
+}
+
+// findRequestedFallback returns the node of shard with readPlan.fallbackOrdinal, or nil. It gets only one call.
+func (r *read) findRequestedFallback(shard *shardRoute) *queryNode {
+	index := shard.preferredCount + r.fallbackOrdinal - 1
+	if r.fallbackOrdinal == 0 || r.hasStarted || index >= len(shard.nodes) ||
+		!shard.nodes[index].canAnswer(r.requiredFeatures) {
+		return nil
+	}
+	return shard.nodes[index]
+}
+
+// hasNodeDeparted reports whether the node of c, an answer, has stopped serving one of its shards during the read. The
+// coordinator does not wait for a view that a replica retains after that.
+func (c *call) hasNodeDeparted() bool {
+	r := c.read
+	current, err := r.reader.router.findRoute(r.route.collection)
+	return err == nil && current != r.admittedRoute && slices.ContainsFunc(c.shardIndexes, func(index uint32) bool {
+		hashRange := r.route.shards[index].GetRange()
+		return r.admittedRoute.isServedBy(c.node, hashRange) && !current.isServedBy(c.node, hashRange)
+	})
+}
+
+// isServedBy reports whether node is a preferred one of each shard that overlaps hashRange.
+func (r *route) isServedBy(node *queryNode, hashRange *seguepb.HashRange) bool {
+	return !slices.ContainsFunc(r.shards, func(shard shardRoute) bool {
+		return schema.OverlapsRange(shard.GetRange(), hashRange) &&
+			!slices.Contains(shard.nodes[:shard.preferredCount], node)
+	})
+}
+
+// rejectFirstPage ends the iteration of plan, and makes the caller repeat its first page under another ID.
+func (r *reader) rejectFirstPage(collection *milvusapi.Collection, plan readPlan, views []*seguepb.IterationView) {
+	if plan.requiredFeatures.Contains(feature.RetainedViews) &&
+		!slices.ContainsFunc(views, (*seguepb.IterationView).GetIsIdInUse) {
+		r.finishIteration(collection, plan, views)
+	}
+	views[0].IsIdInUse = true
 }
 
 // sendViewRequest sends the page of plan for views, without its scan, and ignores the result.

@@ -42,7 +42,7 @@ func TestSecondReplicaRetainsTheViewThatTheFirstLoses(t *testing.T) {
 	require.EqualValues(t, 9, copyRequest.GetIteration().GetViews()[0].GetEndSequence())
 	require.EqualValues(
 		t,
-		feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews,
+		feature.IterationRestore|feature.Float64Ranking|feature.RetainedViews|feature.ConfirmedViews,
 		copyRequest.GetRequiredFeatures(),
 	)
 

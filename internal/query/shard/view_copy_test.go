@@ -1,0 +1,29 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/feature"
+	"github.com/segue-db/segue/internal/query/shard"
+)
+
+// A proxy looks for the view on another replica only if the answer is from a rebuilt one.
+func TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows(t *testing.T) {
+	c, replica := newFlushedCluster(t)
+	first := c.executePage(&seguepb.Iteration{Id: 1, ExpiryBoundUnixMs: new(int64(0))}, 0, "", replica)
+	iteration := &seguepb.Iteration{Id: 1, Views: first.GetIterationViews()}
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	beforeFlush := c.loadLatest(wholeRange)
+	c.flushLog(c.getEndSequence())
+	c.compactSegments(c.getEndSequence(), func() bool { return true })
+	for other, lacksRows := range map[*shard.Replica]bool{beforeFlush: false, c.loadLatest(wholeRange): true} {
+		c.executePage(iteration, feature.IterationRestore|feature.ConfirmedViews, "", other)
+		page := c.executePage(&seguepb.Iteration{Id: 1}, feature.GetSupported(), "", other)
+		require.Equal(t, lacksRows, page.GetFingerprint() != first.GetFingerprint())
+		require.Equal(t, lacksRows, page.GetIterationViews()[0].GetIsRebuilt())
+	}
+}

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/segue-db/segue/api/seguepb"
+)
+
+func (c *testCluster) listFirstShardRoutes() []*seguepb.ShardRoute {
+	return c.getDirective("proxy-0").GetRouting().GetCollections()[0].GetShards()
+}
+
+// startViewAtFallbackRoute gives the nodes with nodeIDs one view, which they first report once the proxy no longer
+// prefers them. Its iterator has begun after their last report under the earlier route.
+func (c *testCluster) startViewAtFallbackRoute(nodeIDs ...string) {
+	c.runLocked(func() {
+		for _, id := range nodeIDs {
+			member := c.nodes[id]
+			member.extendReport = func(report *seguepb.NodeReport) {
+				route := c.nodes["proxy-0"].directive.GetRouting().GetCollections()[0].GetShards()[0]
+				if slices.Contains(route.GetAddresses(), id) {
+					return
+				}
+				member.extendReport, member.viewStartTimes = nil, map[uint64]time.Time{1: time.Now().Add(-time.Second)}
+				for _, replica := range report.GetReplicas() {
+					replica.RunningIterations = listViews(member.viewStartTimes)
+				}
+			}
+		}
+	})
+}
+
+func TestGrantedPermitWaitsForAViewThatBeganDuringTheWait(t *testing.T) {
+	for name, release := range map[string]func(c *testCluster){
+		"the iterator ends":     func(c *testCluster) { c.setViews("query-0", nil) },
+		"the peer has the view": func(c *testCluster) { c.setViews("query-1", map[uint64]time.Time{1: time.Now()}) },
+		"the wait is bounded":   func(*testCluster) { time.Sleep(maxViewHoldTime) },
+		"only a view of a later page remains": func(c *testCluster) {
+			c.setViews("query-0", map[uint64]time.Time{2: time.Now()})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const restartTimeout = 5 * time.Second
+			runSimulation(t, Config{RestartTimeout: restartTimeout}, func(c *testCluster) {
+				c.startNodes(1, 2)
+				c.createCollection("items", 1)
+				c.startViewAtFallbackRoute("query-0")
+				c.requestDrain("query-0")
+				time.Sleep(4 * restartTimeout)
+				require.Contains(c, c.getDirective("query-0").GetDrainBlocker(), "search iterator needs")
+				require.Equal(c, []string{"query-0"}, c.listFirstShardRoutes()[0].GetFallbackAddresses())
+				scheduler := c.getTerm().scheduler
+				scheduler.mutex.Lock()
+				hasLostQueryNode := scheduler.hasLostQueryNode
+				scheduler.mutex.Unlock()
+				require.False(c, hasLostQueryNode, "the wait must not count towards RestartTimeout")
+				release(c)
+				c.waitUntil("the permit", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
+			})
+		})
+	}
+}
+
+func TestTwoGrantedPermitsWaitForAViewThatOnlyTheirNodesHave(t *testing.T) {
+	runSimulation(t, Config{ReplicaCount: 8}, func(c *testCluster) {
+		c.startNodes(1, 8)
+		c.createCollection("items", 1)
+		nodeIDs := []string{"query-0", "query-1"}
+		c.startViewAtFallbackRoute(nodeIDs...)
+		require.NoError(c, c.getTerm().scheduler.setDrainRequests(&seguepb.DrainNodesRequest{NodeIds: nodeIDs}))
+		time.Sleep(10 * time.Second)
+		require.ElementsMatch(c, nodeIDs, c.listFirstShardRoutes()[0].GetFallbackAddresses())
+		for _, id := range nodeIDs {
+			require.False(c, c.getDirective(id).GetDrainPermitted())
+		}
+		c.setViews("query-2", map[uint64]time.Time{1: time.Now()})
+		for _, id := range nodeIDs {
+			require.True(c, c.getDirective(id).GetDrainPermitted())
+		}
+	})
+}
+
+func TestDepartingReplicaKeepsItsLastViewThroughASplit(t *testing.T) {
+	for name, isDecommission := range map[string]bool{"restart": false, "decommission": true} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, Config{}, func(c *testCluster) {
+				c.startNodes(1, 3)
+				collectionID := c.createCollection("items", 1)
+				sourceID := c.listFirstShardRoutes()[0].GetAddresses()[0]
+				c.startViewAtFallbackRoute(sourceID)
+				request := &seguepb.DrainNodesRequest{NodeIds: []string{sourceID}, Decommission: isDecommission}
+				require.NoError(c, c.getTerm().scheduler.setDrainRequests(request))
+				time.Sleep(10 * time.Second)
+				require.Equal(c, []string{sourceID}, c.listFirstShardRoutes()[0].GetFallbackAddresses())
+				c.splitShard(collectionID)
+				c.waitUntil("the routing has the children", func() bool { return len(c.listFirstShardRoutes()) == 2 })
+				time.Sleep(10 * time.Second)
+				for _, route := range c.listFirstShardRoutes() {
+					require.Contains(c, slices.Concat(route.GetAddresses(), route.GetFallbackAddresses()), sourceID)
+				}
+				require.False(c, c.getDirective(sourceID).GetDrainPermitted())
+				c.setViews(sourceID, nil)
+				c.waitUntil("the permit", func() bool { return c.getDirective(sourceID).GetDrainPermitted() })
+			})
+		})
+	}
+}

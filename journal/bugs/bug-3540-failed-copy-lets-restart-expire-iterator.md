@@ -1,0 +1,13 @@
+# BUG-3540: a restart expired the iterators whose copy had failed
+
+**Finder.** An independent tester (a model) of the core.
+
+**Symptom.** Search iterators began while a query node waited for its permit, and a flush fell inside their first pages. The restart then expired 9 of 24. Node takes that for the end.
+
+**Cause.** The permit did not wait for an iterator that began during the wait, since a peer was assumed to have a copy of its view. The peer builds that copy after the first page, and the flush had dropped its rows.
+The wrong copy also did not count as rebuilt.
+
+**Fix.** After the grant, or the plan to drop a replica, the replica gets no first page, and stays until its report shows each view on a replica that stays. See [departing replicas](../search/departing-replicas.md), also for the cost.
+
+**Tests.** `TestGrantedPermitWaitsForAViewThatBeganDuringTheWait`, `TestTwoGrantedPermitsWaitForAViewThatOnlyTheirNodesHave`, `TestDepartingReplicaKeepsItsLastViewThroughASplit`,
+`TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream`, `TestFirstPageIsRejectedOnlyIfItsNodeHasDepartedDuringTheRead`, `TestEachFallbackLearnsOfTheEndOfAnIterator` and `TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows`.
