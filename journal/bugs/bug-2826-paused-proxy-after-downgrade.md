@@ -17,3 +17,4 @@ On real processes, with 10 inserts waiting at the paused proxy, a count then tim
 **Cost.** In generation 2, beside an owner up to 0.7.0, a proxy's first write after each move of a log waits for one GET, and fails if that proxy cannot read the cluster record.
 
 **What remains.** A paused proxy of a release up to 0.7.0 still does it. Both binaries of that case are released.
+`TestKnownBugEarlierProxyThatHasMissedADowngradeLogsANewerRecord` shows it with a client and an owner that act like them.

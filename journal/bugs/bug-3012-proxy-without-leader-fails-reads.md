@@ -16,3 +16,4 @@ Failing every proxy without a stream while etcd has a leader was rejected: it al
 **Cost.** One etcd read per second by each proxy without a stream. A listed proxy also takes no calls for the shards that it could still read.
 
 **What remains.** A proxy that reaches neither the leader nor etcd, but a log owner, stays ready. So does one whose last needed move happened just before a change of the leader.
+`TestKnownBugNewLeaderMissesAProxyThatHasJustBecomeOutdated` shows the second case. A successor would need each proxy's routes from etcd; no fix was tried.

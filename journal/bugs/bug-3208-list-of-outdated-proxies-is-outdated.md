@@ -13,3 +13,4 @@ After a rollback of the coordinators to 0.7.0, a healed proxy failed `/readyz` i
 
 **Remains.** The leader of a new etcd does not know that proxy's routes. If it stores a list for another proxy, the first one is ready again.
 Otherwise that one stays unready until it reaches the leader, even if no other proxy is ready.
+`TestKnownBugLeaderOfAnEmptyEtcdForgetsAnOutdatedProxy` shows that the new leader omits it. No fix was tried.

@@ -1,11 +1,13 @@
 package shard_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/format/record"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/query/shard"
@@ -26,4 +28,21 @@ func TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows(t *testing.T) {
 		require.Equal(t, lacksRows, page.GetFingerprint() != first.GetFingerprint())
 		require.Equal(t, lacksRows, page.GetIterationViews()[0].GetIsRebuilt())
 	}
+}
+
+// The proxy sends the copy after every shard has answered the first page.
+func TestKnownBugFlushDuringAFirstPageLeavesOneReplicaWithItsView(t *testing.T) {
+	c, replica := newFlushedCluster(t)
+	second := c.loadLatest(wholeRange)
+	first := c.executePage(&seguepb.Iteration{Id: 1}, 0, "", replica)
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	c.flushLog(c.getEndSequence())
+	c.compactSegments(c.getEndSequence(), func() bool { return true })
+	c.loadRecords(second, c.getLatest())
+	iteration := &seguepb.Iteration{Id: 1, Views: first.GetIterationViews()}
+	var violation error
+	if c.executePage(iteration, feature.IterationRestore, "", second).GetFingerprint() != first.GetFingerprint() {
+		violation = errors.New("the copy lacks rows of the first page, so one crash expires the iterator")
+	}
+	knownbug.ExpectFailure(t, "BUG-3541", violation)
 }
