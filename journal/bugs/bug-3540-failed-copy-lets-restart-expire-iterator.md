@@ -10,4 +10,5 @@ The wrong copy also did not count as rebuilt.
 **Fix.** After the grant, or the plan to drop a replica, the replica gets no first page, and stays until its report shows each view on a replica that stays. See [departing replicas](../search/departing-replicas.md), also for the cost.
 
 **Tests.** `TestGrantedPermitWaitsForAViewThatBeganDuringTheWait`, `TestTwoGrantedPermitsWaitForAViewThatOnlyTheirNodesHave`, `TestDepartingReplicaKeepsItsLastViewThroughASplit`,
-`TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream`, `TestFirstPageIsRejectedOnlyIfItsNodeHasDepartedDuringTheRead`, `TestEachFallbackLearnsOfTheEndOfAnIterator` and `TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows`.
+`TestPlannedOperationsEndAndExpireNoIteratorOfASteadyStream`, `TestFirstPageIsRejectedOnlyIfItsNodeHasDepartedDuringTheRead`, `TestEachFallbackLearnsOfTheEndOfAnIterator`,
+`TestSilentFallbackIsAwaitedAndThenCountsAsAFailedCall` and `TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows`.

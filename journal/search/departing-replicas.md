@@ -47,10 +47,11 @@ that wait, because first pages no longer reach the replica. The options differ i
 | Check after the grant, and wait as a fallback | Chosen. A granted node is a fallback already. A dropped replica now takes the same step. No message changes. |
 | Only that check, without the earlier wait | Not built. In each second wave the node would serve nothing for as long as the oldest iterator runs. |
 
-The earlier wait therefore stays, but protects nothing. Its wait for the proxies and for a report, and the rule of one permit per shard with views, are deleted. The check needed four more changes:
+The earlier wait therefore stays, but protects nothing. Its wait for the proxies and for a report, and the rule of one permit per shard with views, are deleted. The check needed five more changes:
 
 - A first page that was in progress at the change of the route can be retained after the report. Its proxy repeats it under another ID.
 - A copy that lacked rows did not count as rebuilt, so the proxy would have accepted its mismatch without asking the fallback. A copy now carries the fingerprints.
+- A page at a fallback was hedged after milliseconds of silence, and the rebuilt view's answer then expired the iterator. It now waits a second, and then gets `UNAVAILABLE`.
 - The end of an iterator also goes to the fallbacks. Otherwise its view there would seem to be the last one for a minute.
 - The wait does not count towards the restart timeout of 2 minutes. A split during it revokes the permit, so that the node loads the children.
 

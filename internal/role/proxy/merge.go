@@ -78,7 +78,7 @@ func mergeAnswers(plan *readPlan, answers []*call) milvusapi.SearchResult {
 	if plan.iteration != nil {
 		result.Fingerprint = sumFingerprints(answers)
 		result.Views = listIterationViews(answers)
-		result.HasFailedCall = len(answers) > 0 && answers[0].read.lastFailure != ""
+		result.HasFailedCall = len(answers) > 0 && answers[0].read.hasMissedAnswer()
 		result.HasFloat64Distances = len(answers) > 0 &&
 			answers[0].read.requiredFeatures.Contains(feature.Float64Ranking)
 	}

@@ -59,3 +59,17 @@ func TestEachFallbackLearnsOfTheEndOfAnIterator(t *testing.T) {
 		require.Eventually(t, hasEnd, testTimeout, time.Millisecond)
 	}
 }
+
+func TestSilentFallbackIsAwaitedAndThenCountsAsAFailedCall(t *testing.T) {
+	nodes := startNodes(t, 2)
+	nodes[0].setView(2, true)
+	nodes[1].setHook(dropResponse)
+	collection, page := makeCollection(nodes[:1]), makeSearch(0, 5, 3)
+	collection.Shards[0].FallbackAddresses = []string{nodes[1].address}
+	page.Iteration, page.IsContinuation, page.AvoidsRebuiltViews = &seguepb.Iteration{Id: 7}, true, true
+	startTime := time.Now()
+	result, err := newTestReader(t, Config{}, collection).Search(t.Context(), collection, page)
+	require.NoError(t, err)
+	require.True(t, result.HasFailedCall, "the caller must repeat the page, and not report an expiry")
+	require.Greater(t, time.Since(startTime), unresponsiveSilence)
+}

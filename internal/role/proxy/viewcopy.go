@@ -139,3 +139,8 @@ func (r *read) shouldSkipRebuiltView(c *call) bool {
 		slices.ContainsFunc(c.getResponse().GetIterationViews(), (*seguepb.IterationView).GetIsRebuilt) &&
 		r.chooseNode(int(c.shardIndexes[0]), readClock()) != nil
 }
+
+// hasMissedAnswer reports whether a node has failed a call or lost it to a hedge. It may have the view that an answer lacks.
+func (r *read) hasMissedAnswer() bool {
+	return r.lastFailure != "" || slices.ContainsFunc(r.allCalls, func(c *call) bool { return c.state == callPending })
+}
