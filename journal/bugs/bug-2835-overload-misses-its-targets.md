@@ -6,7 +6,7 @@
 
 **Cause.** In those runs, the surge was only 1.5 times the real capacity, and such a burst waits instead of being refused. [BUG-2843](bug-2843-simulations-pass-by-their-seed.md) fixed the cases in which one of two proxies missed a surge.
 
-**State.** [Three small runs](../search/read-admission.md#the-benchmark-on-a-shared-host) had an admitted p99 of 57 to 128 ms. The host and the time until the verdict explain that. The full scenario was not run again.
+**State.** [Six reduced runs on a busy host](../search/read-admission.md#the-benchmark-on-a-shared-host) had an admitted p99 of 57 to 638 ms. The host and the time until the verdict probably explain that. The full scenario was not run again.
 Verdicts are still not shared among proxies, and a proxy still decodes a request before it refuses it.
 
 **Tests.** The simulations of `readqueue_test.go`.

@@ -266,6 +266,9 @@ So **the bounds still fail for 1 to 2% of other seeds.** Among 41 to 80, `TestBu
 - **The start of the surge.** The verdict takes at least 75 ms, and the reads that start before it are over 1% of the answers of 6 s. Without any host, the simulation of that capacity and duration has a p99 of 29 to 59 ms in 11 seeds.
   At the full scenario's 10,000 searches/s for 10 s, it has 21 to 37 ms. An earlier verdict would take a stall for a surge.
 
+Three more runs had 2 million rows, 2 cores per node and stages of 10 s, at a load average of 85 to 112. They were worse: an admitted p99 of 638, 214 and 175 ms, and 40, 32 and 21 times the other collection's p99.
+The echo's p99 was 10 to 252 ms, and the nodes got 2.4 to 3.3 of their 4 cores. The goodput met its target, and no search failed.
+
 The full scenario needs an idle host, and was not run.
 
 ## Limits
