@@ -95,7 +95,8 @@ func (m *Merged) relocateRows(
 	}
 	r.result.Source.Index = m.Source.Index.ReplaceOrigins(r.origins)
 	r.result.describeMembers()
-	return &r.result, nil
+	// A pointer into r would retain m and the retired segments, and through m those of each earlier call.
+	return new(r.result), nil
 }
 
 func (r *relocator) listMembers(previous, next partsByRowSet) (err error) {
