@@ -7,13 +7,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/ops/admin"
 )
 
 func newRepairCommand(connection *connectionFlags) *cobra.Command {
 	var apply bool
 	run := func(ctx context.Context, client *admin.Client, command *cobra.Command, _ []string) error {
-		return runRepair(ctx, client, command.OutOrStdout(), apply)
+		cluster, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return runRepair(ctx, client, command.OutOrStdout(), locateRepairPreview(cluster.GetClusterId()), apply)
 	}
 	command := &cobra.Command{
 		Use: "repair", Short: "Show, or with --yes apply, the remedies for missing, corrupt and outdated objects",
@@ -25,11 +30,20 @@ func newRepairCommand(connection *connectionFlags) *cobra.Command {
 }
 
 // runRepair fails if any damage remains.
-func runRepair(ctx context.Context, client *admin.Client, output io.Writer, apply bool) error {
-	result, err := client.Repair(ctx, apply)
+func runRepair(ctx context.Context, client *admin.Client, output io.Writer, preview repairPreview, apply bool) error {
+	result, err := client.Repair(ctx, false)
 	if err != nil {
-		printDamages(output, "outcome unknown", admin.NewDamageReports(result.GetRemaining()))
 		return err
+	}
+	if apply && len(result.GetRemaining()) > 0 {
+		if err := preview.checkPlan(result.GetRemaining()); err != nil {
+			printPlan(output, preview, result.GetRemaining())
+			return err
+		}
+		if result, err = client.ApplyRepair(ctx, result); err != nil {
+			printDamages(output, "outcome unknown", admin.NewDamageReports(result.GetRemaining()))
+			return err
+		}
 	}
 	printDamages(output, "repaired", admin.NewDamageReports(result.GetRepaired()))
 	if len(result.GetRepaired()) > 0 && len(result.GetRemaining()) == 0 {
@@ -38,7 +52,11 @@ func runRepair(ctx context.Context, client *admin.Client, output io.Writer, appl
 			return fmt.Errorf("verify the bucket after the repair: %w", err)
 		}
 	}
-	printDamages(output, "damaged", admin.NewDamageReports(result.GetRemaining()))
+	if apply && len(result.GetRemaining()) == 0 {
+		preview.removePlan()
+	} else {
+		printPlan(output, preview, result.GetRemaining())
+	}
 	switch remainingCount := len(result.GetRemaining()); {
 	case remainingCount > 0 && apply:
 		return fmt.Errorf(
@@ -50,6 +68,14 @@ func runRepair(ctx context.Context, client *admin.Client, output io.Writer, appl
 	}
 	fmt.Fprintln(output, "no object is damaged")
 	return nil
+}
+
+// printPlan also stores plan as the preview of the next --yes.
+func printPlan(output io.Writer, preview repairPreview, plan []*seguepb.Damage) {
+	printDamages(output, "damaged", admin.NewDamageReports(plan))
+	if err := preview.storePlan(plan); err != nil && len(plan) > 0 {
+		fmt.Fprintf(output, "this plan cannot be stored, so --yes will not be compared with it: %v\n", err)
+	}
 }
 
 func printDamages(output io.Writer, label string, damages []admin.DamageReport) {

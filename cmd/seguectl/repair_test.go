@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -32,6 +34,10 @@ func (s *repairServer) Repair(_ context.Context, request *seguepb.RepairRequest)
 }
 
 func applyRepair(t *testing.T, service *repairServer) (string, error) {
+	return runRepairCommand(t, service, "", true)
+}
+
+func runRepairCommand(t *testing.T, service *repairServer, preview repairPreview, apply bool) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
@@ -42,7 +48,7 @@ func applyRepair(t *testing.T, service *repairServer) (string, error) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, client.Close()) }()
 	var output strings.Builder
-	err = runRepair(t.Context(), client, &output, true)
+	err = runRepair(t.Context(), client, &output, preview, apply)
 	return output.String(), err
 }
 
@@ -61,4 +67,60 @@ func TestRepairVerifiesTheBucketBeforeItReportsNoDamage(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "repaired: record")
 	require.Contains(t, output, "damaged: segment")
+}
+
+func TestRepairRefusesALossThatThePreviewLacked(t *testing.T) {
+	lost := &seguepb.Damage{Key: "segment", Problem: "missing", Remedy: "loses 9 rows", LosesData: true}
+	for name, previewed := range map[string][]*seguepb.Damage{
+		"no damage":      nil,
+		"another object": {{Key: "record"}},
+		"a smaller loss": {{Key: "segment", Problem: "missing", Remedy: "loses 1 row", LosesData: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, preview := &repairServer{
+				damages: previewed,
+			}, repairPreview(
+				filepath.Join(t.TempDir(), "new", "plan"),
+			)
+			_, _ = runRepairCommand(t, service, preview, false)
+			service.damages = []*seguepb.Damage{lost}
+			output, err := runRepairCommand(t, service, preview, true)
+			require.ErrorIs(t, err, errUnpreviewedLoss)
+			require.Contains(t, output, "WITH LOSS: loses 9 rows")
+			require.Len(t, service.damages, 1)
+
+			output, err = runRepairCommand(t, service, preview, true)
+			require.NoError(t, err)
+			require.Contains(t, output, "repaired: segment")
+			require.NoFileExists(t, string(preview))
+		})
+	}
+}
+
+func TestRepairAppliesAPreviewedLossAndAnyLosslessRemedy(t *testing.T) {
+	lost := &seguepb.Damage{Key: "segment", LosesData: true}
+	for _, found := range []*seguepb.Damage{lost, {Key: "record"}} {
+		service, preview := &repairServer{
+			damages: []*seguepb.Damage{lost},
+		}, repairPreview(
+			filepath.Join(t.TempDir(), "plan"),
+		)
+		_, err := runRepairCommand(t, service, preview, false)
+		require.ErrorContains(t, err, "pass --yes")
+		service.damages = []*seguepb.Damage{found}
+		_, err = runRepairCommand(t, service, preview, true)
+		require.NoError(t, err)
+		require.Empty(t, service.damages)
+	}
+}
+
+func TestRepairReplacesAnUnreadablePreviewAndAppliesNothing(t *testing.T) {
+	service := &repairServer{damages: []*seguepb.Damage{{Key: "segment", LosesData: true}}}
+	preview := repairPreview(filepath.Join(t.TempDir(), "plan"))
+	require.NoError(t, os.WriteFile(string(preview), []byte{0xff}, 0o600))
+	_, err := runRepairCommand(t, service, preview, true)
+	require.ErrorContains(t, err, "nothing was changed")
+	require.Len(t, service.damages, 1)
+	_, err = runRepairCommand(t, service, preview, true)
+	require.NoError(t, err)
 }

@@ -17,4 +17,4 @@ The original scripts for the hidden loss, for BUG-407 and for the skipped checks
 
 **Cost.** `--yes` audits the records several times, and damage that hides other damage needs a second run. Not measured.
 
-**Remains.** `--yes` is bound to the plan that it computes, not to an earlier command's: it also repairs an object that is lost between the two commands.
+**Later.** `--yes` also repaired an object that was lost after an earlier command's plan. [BUG-2841](bug-2841-limits-of-the-operators-commands.md#the-preview-of-a-repair) binds it to that plan.

@@ -29,13 +29,20 @@ func NewDamageReports(damages []*seguepb.Damage) []DamageReport {
 	return reports
 }
 
-// Repair audits the bucket and returns the damage with its remedies, which it applies if apply is set. The applying
-// call is not retried, because a repetition would not report what the first attempt has lost. If it fails, Repair
-// returns the plan with the error.
+// Repair audits the bucket and returns the damage with its remedies. If apply is set, it continues with ApplyRepair.
 func (c *Client) Repair(ctx context.Context, apply bool) (*seguepb.RepairResult, error) {
 	plan, err := callWithRetry(ctx, c, c.service.Repair, &seguepb.RepairRequest{})
-	if err != nil || !apply || len(plan.GetRemaining()) == 0 {
+	if err != nil || !apply {
 		return plan, err
+	}
+	return c.ApplyRepair(ctx, plan)
+}
+
+// ApplyRepair applies the remedies, unless plan has none. The call is not retried, because a repetition would not
+// report what the first attempt has lost. If it fails, ApplyRepair returns plan with the error.
+func (c *Client) ApplyRepair(ctx context.Context, plan *seguepb.RepairResult) (*seguepb.RepairResult, error) {
+	if len(plan.GetRemaining()) == 0 {
+		return plan, nil
 	}
 	result, err := c.service.Repair(ctx, &seguepb.RepairRequest{Apply: true})
 	if err != nil {
