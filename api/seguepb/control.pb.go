@@ -687,7 +687,9 @@ type NodeReport struct {
 	// Query nodes and workers: a small write to the cache directory has not returned for several seconds.
 	IsCacheDiskStalled bool `protobuf:"varint,110,opt,name=is_cache_disk_stalled,json=isCacheDiskStalled,proto3" json:"is_cache_disk_stalled,omitempty"`
 	// Log nodes and proxies from 0.8.0 on, after their first polls of the cluster record.
-	StoreLatency  *StoreLatency `protobuf:"bytes,111,opt,name=store_latency,json=storeLatency,proto3" json:"store_latency,omitempty"`
+	StoreLatency *StoreLatency `protobuf:"bytes,111,opt,name=store_latency,json=storeLatency,proto3" json:"store_latency,omitempty"`
+	// Query nodes from 0.8.0 on.
+	Heap          *HeapReport `protobuf:"bytes,120,opt,name=heap,proto3" json:"heap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,76 @@ func (x *NodeReport) GetStoreLatency() *StoreLatency {
 	return nil
 }
 
+func (x *NodeReport) GetHeap() *HeapReport {
+	if x != nil {
+		return x.Heap
+	}
+	return nil
+}
+
+// HeapReport is what a rehearsal forecasts the memory of a query node from.
+type HeapReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The results of memory.ReadHeapSizes.
+	LiveBytes   uint64 `protobuf:"varint,1,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	ObjectBytes uint64 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	// The merged indexes that the node can be rebuilding at one time, each beside its predecessor.
+	RebuildBytes  uint64 `protobuf:"varint,3,opt,name=rebuild_bytes,json=rebuildBytes,proto3" json:"rebuild_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeapReport) Reset() {
+	*x = HeapReport{}
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeapReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeapReport) ProtoMessage() {}
+
+func (x *HeapReport) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeapReport.ProtoReflect.Descriptor instead.
+func (*HeapReport) Descriptor() ([]byte, []int) {
+	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HeapReport) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *HeapReport) GetObjectBytes() uint64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
+}
+
+func (x *HeapReport) GetRebuildBytes() uint64 {
+	if x != nil {
+		return x.RebuildBytes
+	}
+	return 0
+}
+
 // The durations of a node's polls of the cluster record, which idle and busy nodes make alike.
 type StoreLatency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -980,7 +1052,7 @@ type StoreLatency struct {
 
 func (x *StoreLatency) Reset() {
 	*x = StoreLatency{}
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1064,7 @@ func (x *StoreLatency) String() string {
 func (*StoreLatency) ProtoMessage() {}
 
 func (x *StoreLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[8]
+	mi := &file_seguepb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1077,7 @@ func (x *StoreLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLatency.ProtoReflect.Descriptor instead.
 func (*StoreLatency) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{8}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreLatency) GetLowUs() uint64 {
@@ -1039,7 +1111,7 @@ type ReadShiftReport struct {
 
 func (x *ReadShiftReport) Reset() {
 	*x = ReadShiftReport{}
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1123,7 @@ func (x *ReadShiftReport) String() string {
 func (*ReadShiftReport) ProtoMessage() {}
 
 func (x *ReadShiftReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[9]
+	mi := &file_seguepb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1136,7 @@ func (x *ReadShiftReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShiftReport.ProtoReflect.Descriptor instead.
 func (*ReadShiftReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{9}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadShiftReport) GetClockUs() uint64 {
@@ -1114,7 +1186,7 @@ type CallTotals struct {
 
 func (x *CallTotals) Reset() {
 	*x = CallTotals{}
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1198,7 @@ func (x *CallTotals) String() string {
 func (*CallTotals) ProtoMessage() {}
 
 func (x *CallTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[10]
+	mi := &file_seguepb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1211,7 @@ func (x *CallTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTotals.ProtoReflect.Descriptor instead.
 func (*CallTotals) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{10}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallTotals) GetAnsweredCount() uint64 {
@@ -1191,14 +1263,17 @@ type RequestCounts struct {
 	FailureCount uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// The calls of its successful reads, by the query node's address. A failure is a call whose answer was not used. An
 	// entry starts at 0 again after its node has been absent.
-	CallCounts    map[string]*RequestCounts `protobuf:"bytes,3,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CallCounts map[string]*RequestCounts `protobuf:"bytes,3,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A query node from 0.8.0 on, while it is not ready: a count that rises only while a replica gets closer to serving.
+	// It is in this message because an earlier leader copies that to the status with its unknown fields.
+	LoadProgress  *uint64 `protobuf:"varint,4,opt,name=load_progress,json=loadProgress,proto3,oneof" json:"load_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1285,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[11]
+	mi := &file_seguepb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1298,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{11}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestCounts) GetTotalCount() uint64 {
@@ -1245,6 +1320,13 @@ func (x *RequestCounts) GetCallCounts() map[string]*RequestCounts {
 		return x.CallCounts
 	}
 	return nil
+}
+
+func (x *RequestCounts) GetLoadProgress() uint64 {
+	if x != nil && x.LoadProgress != nil {
+		return *x.LoadProgress
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -1288,7 +1370,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1382,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[12]
+	mi := &file_seguepb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1395,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaReport) GetCollectionId() uint64 {
@@ -1469,7 +1551,7 @@ type RunningIterations struct {
 
 func (x *RunningIterations) Reset() {
 	*x = RunningIterations{}
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1563,7 @@ func (x *RunningIterations) String() string {
 func (*RunningIterations) ProtoMessage() {}
 
 func (x *RunningIterations) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[13]
+	mi := &file_seguepb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1576,7 @@ func (x *RunningIterations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningIterations.ProtoReflect.Descriptor instead.
 func (*RunningIterations) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunningIterations) GetViews() []*RetainedView {
@@ -1522,7 +1604,7 @@ type RetainedView struct {
 
 func (x *RetainedView) Reset() {
 	*x = RetainedView{}
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1616,7 @@ func (x *RetainedView) String() string {
 func (*RetainedView) ProtoMessage() {}
 
 func (x *RetainedView) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[14]
+	mi := &file_seguepb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1629,7 @@ func (x *RetainedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedView.ProtoReflect.Descriptor instead.
 func (*RetainedView) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetainedView) GetId() uint64 {
@@ -1608,7 +1690,7 @@ type NodeDirective struct {
 
 func (x *NodeDirective) Reset() {
 	*x = NodeDirective{}
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1702,7 @@ func (x *NodeDirective) String() string {
 func (*NodeDirective) ProtoMessage() {}
 
 func (x *NodeDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[15]
+	mi := &file_seguepb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1715,7 @@ func (x *NodeDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirective.ProtoReflect.Descriptor instead.
 func (*NodeDirective) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeDirective) GetEpoch() uint64 {
@@ -1793,7 +1875,7 @@ type ReplicaAssignment struct {
 
 func (x *ReplicaAssignment) Reset() {
 	*x = ReplicaAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1887,7 @@ func (x *ReplicaAssignment) String() string {
 func (*ReplicaAssignment) ProtoMessage() {}
 
 func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[16]
+	mi := &file_seguepb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1900,7 @@ func (x *ReplicaAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAssignment.ProtoReflect.Descriptor instead.
 func (*ReplicaAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaAssignment) GetCollection() *CollectionRecord {
@@ -1896,7 +1978,7 @@ type SearchHints struct {
 
 func (x *SearchHints) Reset() {
 	*x = SearchHints{}
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1990,7 @@ func (x *SearchHints) String() string {
 func (*SearchHints) ProtoMessage() {}
 
 func (x *SearchHints) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[17]
+	mi := &file_seguepb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2003,7 @@ func (x *SearchHints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHints.ProtoReflect.Descriptor instead.
 func (*SearchHints) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SearchHints) GetEffortCalibration() *EffortCalibration {
@@ -1947,7 +2029,7 @@ type FilterUses struct {
 
 func (x *FilterUses) Reset() {
 	*x = FilterUses{}
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2041,7 @@ func (x *FilterUses) String() string {
 func (*FilterUses) ProtoMessage() {}
 
 func (x *FilterUses) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[18]
+	mi := &file_seguepb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2054,7 @@ func (x *FilterUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUses.ProtoReflect.Descriptor instead.
 func (*FilterUses) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FilterUses) GetUses() []*FilterUse {
@@ -1997,7 +2079,7 @@ type FilterUse struct {
 
 func (x *FilterUse) Reset() {
 	*x = FilterUse{}
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2091,7 @@ func (x *FilterUse) String() string {
 func (*FilterUse) ProtoMessage() {}
 
 func (x *FilterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[19]
+	mi := &file_seguepb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2104,7 @@ func (x *FilterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterUse.ProtoReflect.Descriptor instead.
 func (*FilterUse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FilterUse) GetStructure() FilterStructure {
@@ -2076,7 +2158,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2170,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[20]
+	mi := &file_seguepb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2183,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Routing) GetDirectoryRevision() uint64 {
@@ -2174,7 +2256,7 @@ type CollectionRoute struct {
 
 func (x *CollectionRoute) Reset() {
 	*x = CollectionRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2268,7 @@ func (x *CollectionRoute) String() string {
 func (*CollectionRoute) ProtoMessage() {}
 
 func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[21]
+	mi := &file_seguepb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2281,7 @@ func (x *CollectionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRoute.ProtoReflect.Descriptor instead.
 func (*CollectionRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectionRoute) GetName() string {
@@ -2291,7 +2373,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2385,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[22]
+	mi := &file_seguepb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2398,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardRoute) GetAddresses() []string {
@@ -2343,7 +2425,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2437,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[23]
+	mi := &file_seguepb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2450,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BudgetRequest) GetBytes() uint64 {
@@ -2393,7 +2475,7 @@ type BudgetResponse struct {
 
 func (x *BudgetResponse) Reset() {
 	*x = BudgetResponse{}
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2487,7 @@ func (x *BudgetResponse) String() string {
 func (*BudgetResponse) ProtoMessage() {}
 
 func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[24]
+	mi := &file_seguepb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2500,7 @@ func (x *BudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetResponse.ProtoReflect.Descriptor instead.
 func (*BudgetResponse) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
 }
 
 type CreateCollectionRequest struct {
@@ -2436,7 +2518,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2530,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[25]
+	mi := &file_seguepb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2543,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{25}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2525,7 +2607,7 @@ type AlterCollectionRequest struct {
 
 func (x *AlterCollectionRequest) Reset() {
 	*x = AlterCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2619,7 @@ func (x *AlterCollectionRequest) String() string {
 func (*AlterCollectionRequest) ProtoMessage() {}
 
 func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[26]
+	mi := &file_seguepb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2632,7 @@ func (x *AlterCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterCollectionRequest.ProtoReflect.Descriptor instead.
 func (*AlterCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{26}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AlterCollectionRequest) GetCollectionId() uint64 {
@@ -2604,7 +2686,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2698,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[27]
+	mi := &file_seguepb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2711,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{27}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2654,7 +2736,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2748,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[28]
+	mi := &file_seguepb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2761,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{28}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2722,7 +2804,7 @@ type ChangeDatabaseRequest struct {
 
 func (x *ChangeDatabaseRequest) Reset() {
 	*x = ChangeDatabaseRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2816,7 @@ func (x *ChangeDatabaseRequest) String() string {
 func (*ChangeDatabaseRequest) ProtoMessage() {}
 
 func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[29]
+	mi := &file_seguepb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2829,7 @@ func (x *ChangeDatabaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDatabaseRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDatabaseRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{29}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeDatabaseRequest) GetName() string {
@@ -2788,7 +2870,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2882,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[30]
+	mi := &file_seguepb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2895,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{30}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogChange) GetCollectionId() uint64 {
@@ -2833,7 +2915,7 @@ type DeliveryNotice struct {
 
 func (x *DeliveryNotice) Reset() {
 	*x = DeliveryNotice{}
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2927,7 @@ func (x *DeliveryNotice) String() string {
 func (*DeliveryNotice) ProtoMessage() {}
 
 func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[31]
+	mi := &file_seguepb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2940,7 @@ func (x *DeliveryNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryNotice.ProtoReflect.Descriptor instead.
 func (*DeliveryNotice) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{31}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeliveryNotice) GetCallId() uint64 {
@@ -2876,7 +2958,7 @@ type DeliveryConfirmation struct {
 
 func (x *DeliveryConfirmation) Reset() {
 	*x = DeliveryConfirmation{}
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2970,7 @@ func (x *DeliveryConfirmation) String() string {
 func (*DeliveryConfirmation) ProtoMessage() {}
 
 func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[32]
+	mi := &file_seguepb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2983,7 @@ func (x *DeliveryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryConfirmation.ProtoReflect.Descriptor instead.
 func (*DeliveryConfirmation) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{32}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
 }
 
 type CollectionRequest struct {
@@ -2913,7 +2995,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3007,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[33]
+	mi := &file_seguepb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3020,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{33}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CollectionRequest) GetCollectionId() uint64 {
@@ -2961,7 +3043,7 @@ type CollectionState struct {
 
 func (x *CollectionState) Reset() {
 	*x = CollectionState{}
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3055,7 @@ func (x *CollectionState) String() string {
 func (*CollectionState) ProtoMessage() {}
 
 func (x *CollectionState) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[34]
+	mi := &file_seguepb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3068,7 @@ func (x *CollectionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionState.ProtoReflect.Descriptor instead.
 func (*CollectionState) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{34}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CollectionState) GetSegments() []*Segment {
@@ -3034,7 +3116,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3128,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[35]
+	mi := &file_seguepb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3141,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{35}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assignment) GetNodeIds() []string {
@@ -3145,7 +3227,7 @@ type BucketProgress struct {
 
 func (x *BucketProgress) Reset() {
 	*x = BucketProgress{}
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3239,7 @@ func (x *BucketProgress) String() string {
 func (*BucketProgress) ProtoMessage() {}
 
 func (x *BucketProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[36]
+	mi := &file_seguepb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3252,7 @@ func (x *BucketProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketProgress.ProtoReflect.Descriptor instead.
 func (*BucketProgress) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{36}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BucketProgress) GetEndpointHashes() []uint64 {
@@ -3226,7 +3308,7 @@ type GraceTimes struct {
 
 func (x *GraceTimes) Reset() {
 	*x = GraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3320,7 @@ func (x *GraceTimes) String() string {
 func (*GraceTimes) ProtoMessage() {}
 
 func (x *GraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[37]
+	mi := &file_seguepb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3333,7 @@ func (x *GraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceTimes.ProtoReflect.Descriptor instead.
 func (*GraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{37}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GraceTimes) GetCollections() map[uint64]*CollectionGraceTimes {
@@ -3276,7 +3358,7 @@ type CollectionGraceTimes struct {
 
 func (x *CollectionGraceTimes) Reset() {
 	*x = CollectionGraceTimes{}
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3370,7 @@ func (x *CollectionGraceTimes) String() string {
 func (*CollectionGraceTimes) ProtoMessage() {}
 
 func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[38]
+	mi := &file_seguepb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3383,7 @@ func (x *CollectionGraceTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionGraceTimes.ProtoReflect.Descriptor instead.
 func (*CollectionGraceTimes) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{38}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CollectionGraceTimes) GetStartUnixMs() map[uint64]int64 {
@@ -3345,7 +3427,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_seguepb_control_proto_msgTypes[39]
+	mi := &file_seguepb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3439,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[39]
+	mi := &file_seguepb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3452,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{39}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardAssignment) GetCollectionId() uint64 {
@@ -3407,7 +3489,7 @@ type DrainRecord struct {
 
 func (x *DrainRecord) Reset() {
 	*x = DrainRecord{}
-	mi := &file_seguepb_control_proto_msgTypes[40]
+	mi := &file_seguepb_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3501,7 @@ func (x *DrainRecord) String() string {
 func (*DrainRecord) ProtoMessage() {}
 
 func (x *DrainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_control_proto_msgTypes[40]
+	mi := &file_seguepb_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3514,7 @@ func (x *DrainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRecord.ProtoReflect.Descriptor instead.
 func (*DrainRecord) Descriptor() ([]byte, []int) {
-	return file_seguepb_control_proto_rawDescGZIP(), []int{40}
+	return file_seguepb_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainRecord) GetRegistration() *NodeRegistration {
@@ -3513,7 +3595,7 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\x1aU\n" +
 	"\x12WriteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xbf\x0e\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.segue.VersionRangeR\x05value:\x028\x01\"\xe6\x0e\n" +
 	"\n" +
 	"NodeReport\x12;\n" +
 	"\fregistration\x18\x01 \x01(\v2\x17.segue.NodeRegistrationR\fregistration\x12-\n" +
@@ -3554,13 +3636,20 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\n" +
 	"read_shift\x18Z \x01(\v2\x16.segue.ReadShiftReportR\treadShift\x121\n" +
 	"\x15is_cache_disk_stalled\x18n \x01(\bR\x12isCacheDiskStalled\x128\n" +
-	"\rstore_latency\x18o \x01(\v2\x13.segue.StoreLatencyR\fstoreLatency\x1aP\n" +
+	"\rstore_latency\x18o \x01(\v2\x13.segue.StoreLatencyR\fstoreLatency\x12%\n" +
+	"\x04heap\x18x \x01(\v2\x11.segue.HeapReportR\x04heap\x1aP\n" +
 	"\x0fFilterUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.segue.FilterUsesR\x05value:\x028\x01B\x10\n" +
 	"\x0e_serving_coresB\x13\n" +
 	"\x11_cache_free_bytesB\x0f\n" +
-	"\r_bucket_errorJ\x04\b\f\x10\r\">\n" +
+	"\r_bucket_errorJ\x04\b\f\x10\r\"s\n" +
+	"\n" +
+	"HeapReport\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x01 \x01(\x04R\tliveBytes\x12!\n" +
+	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12#\n" +
+	"\rrebuild_bytes\x18\x03 \x01(\x04R\frebuildBytes\">\n" +
 	"\fStoreLatency\x12\x15\n" +
 	"\x06low_us\x18\x01 \x01(\x04R\x05lowUs\x12\x17\n" +
 	"\ahigh_us\x18\x02 \x01(\x04R\x06highUs\"\xa6\x02\n" +
@@ -3580,16 +3669,18 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\ffailed_count\x18\x03 \x01(\x04R\vfailedCount\x12#\n" +
 	"\rshifted_count\x18\x04 \x01(\x04R\fshiftedCount\x12%\n" +
 	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\x12\x17\n" +
-	"\await_us\x18\x06 \x01(\x04R\x06waitUs\"\xf1\x01\n" +
+	"\await_us\x18\x06 \x01(\x04R\x06waitUs\"\xad\x02\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +
 	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12E\n" +
 	"\vcall_counts\x18\x03 \x03(\v2$.segue.RequestCounts.CallCountsEntryR\n" +
-	"callCounts\x1aS\n" +
+	"callCounts\x12(\n" +
+	"\rload_progress\x18\x04 \x01(\x04H\x00R\floadProgress\x88\x01\x01\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01\"\xf2\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01B\x10\n" +
+	"\x0e_load_progress\"\xf2\x06\n" +
 	"\rReplicaReport\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x18\n" +
@@ -3867,7 +3958,7 @@ func file_seguepb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_seguepb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_seguepb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_seguepb_control_proto_goTypes = []any{
 	(FilterStructure)(0),            // 0: segue.FilterStructure
 	(DatabaseChange)(0),             // 1: segue.DatabaseChange
@@ -3879,169 +3970,171 @@ var file_seguepb_control_proto_goTypes = []any{
 	(*VersionRange)(nil),            // 7: segue.VersionRange
 	(*NodeRegistration)(nil),        // 8: segue.NodeRegistration
 	(*NodeReport)(nil),              // 9: segue.NodeReport
-	(*StoreLatency)(nil),            // 10: segue.StoreLatency
-	(*ReadShiftReport)(nil),         // 11: segue.ReadShiftReport
-	(*CallTotals)(nil),              // 12: segue.CallTotals
-	(*RequestCounts)(nil),           // 13: segue.RequestCounts
-	(*ReplicaReport)(nil),           // 14: segue.ReplicaReport
-	(*RunningIterations)(nil),       // 15: segue.RunningIterations
-	(*RetainedView)(nil),            // 16: segue.RetainedView
-	(*NodeDirective)(nil),           // 17: segue.NodeDirective
-	(*ReplicaAssignment)(nil),       // 18: segue.ReplicaAssignment
-	(*SearchHints)(nil),             // 19: segue.SearchHints
-	(*FilterUses)(nil),              // 20: segue.FilterUses
-	(*FilterUse)(nil),               // 21: segue.FilterUse
-	(*Routing)(nil),                 // 22: segue.Routing
-	(*CollectionRoute)(nil),         // 23: segue.CollectionRoute
-	(*ShardRoute)(nil),              // 24: segue.ShardRoute
-	(*BudgetRequest)(nil),           // 25: segue.BudgetRequest
-	(*BudgetResponse)(nil),          // 26: segue.BudgetResponse
-	(*CreateCollectionRequest)(nil), // 27: segue.CreateCollectionRequest
-	(*AlterCollectionRequest)(nil),  // 28: segue.AlterCollectionRequest
-	(*DropCollectionRequest)(nil),   // 29: segue.DropCollectionRequest
-	(*SetAliasRequest)(nil),         // 30: segue.SetAliasRequest
-	(*ChangeDatabaseRequest)(nil),   // 31: segue.ChangeDatabaseRequest
-	(*CatalogChange)(nil),           // 32: segue.CatalogChange
-	(*DeliveryNotice)(nil),          // 33: segue.DeliveryNotice
-	(*DeliveryConfirmation)(nil),    // 34: segue.DeliveryConfirmation
-	(*CollectionRequest)(nil),       // 35: segue.CollectionRequest
-	(*CollectionState)(nil),         // 36: segue.CollectionState
-	(*Assignment)(nil),              // 37: segue.Assignment
-	(*BucketProgress)(nil),          // 38: segue.BucketProgress
-	(*GraceTimes)(nil),              // 39: segue.GraceTimes
-	(*CollectionGraceTimes)(nil),    // 40: segue.CollectionGraceTimes
-	(*ShardAssignment)(nil),         // 41: segue.ShardAssignment
-	(*DrainRecord)(nil),             // 42: segue.DrainRecord
-	nil,                             // 43: segue.NodeRegistration.ReadVersionsEntry
-	nil,                             // 44: segue.NodeRegistration.WriteVersionsEntry
-	nil,                             // 45: segue.NodeReport.FilterUsesEntry
-	nil,                             // 46: segue.ReadShiftReport.CallTotalsEntry
-	nil,                             // 47: segue.RequestCounts.CallCountsEntry
-	nil,                             // 48: segue.ReplicaReport.DeadRowCountsEntry
-	nil,                             // 49: segue.SearchHints.FilterUsesEntry
-	nil,                             // 50: segue.Routing.AliasesEntry
-	nil,                             // 51: segue.Routing.NameLossUnixMsEntry
-	nil,                             // 52: segue.Routing.DatabasesEntry
-	nil,                             // 53: segue.CreateCollectionRequest.AttributesEntry
-	nil,                             // 54: segue.AlterCollectionRequest.AttributesEntry
-	nil,                             // 55: segue.AlterCollectionRequest.MetricsEntry
-	nil,                             // 56: segue.ChangeDatabaseRequest.PropertiesEntry
-	nil,                             // 57: segue.BucketProgress.CollectionRevisionsEntry
-	nil,                             // 58: segue.BucketProgress.SchemaChangeCountsEntry
-	nil,                             // 59: segue.GraceTimes.CollectionsEntry
-	nil,                             // 60: segue.CollectionGraceTimes.StartUnixMsEntry
-	(*LogReport)(nil),               // 61: segue.LogReport
-	(*RecallAudit)(nil),             // 62: segue.RecallAudit
-	(*EffortCalibration)(nil),       // 63: segue.EffortCalibration
-	(*ClusterRecord)(nil),           // 64: segue.ClusterRecord
-	(*LogAssignment)(nil),           // 65: segue.LogAssignment
-	(*CollectionRecord)(nil),        // 66: segue.CollectionRecord
-	(*Manifest)(nil),                // 67: segue.Manifest
-	(*PathStep)(nil),                // 68: segue.PathStep
-	(*Schema)(nil),                  // 69: segue.Schema
-	(*SchemaChange)(nil),            // 70: segue.SchemaChange
-	(*Segment)(nil),                 // 71: segue.Segment
-	(*Shard)(nil),                   // 72: segue.Shard
-	(*Database)(nil),                // 73: segue.Database
-	(Metric)(0),                     // 74: segue.Metric
+	(*HeapReport)(nil),              // 10: segue.HeapReport
+	(*StoreLatency)(nil),            // 11: segue.StoreLatency
+	(*ReadShiftReport)(nil),         // 12: segue.ReadShiftReport
+	(*CallTotals)(nil),              // 13: segue.CallTotals
+	(*RequestCounts)(nil),           // 14: segue.RequestCounts
+	(*ReplicaReport)(nil),           // 15: segue.ReplicaReport
+	(*RunningIterations)(nil),       // 16: segue.RunningIterations
+	(*RetainedView)(nil),            // 17: segue.RetainedView
+	(*NodeDirective)(nil),           // 18: segue.NodeDirective
+	(*ReplicaAssignment)(nil),       // 19: segue.ReplicaAssignment
+	(*SearchHints)(nil),             // 20: segue.SearchHints
+	(*FilterUses)(nil),              // 21: segue.FilterUses
+	(*FilterUse)(nil),               // 22: segue.FilterUse
+	(*Routing)(nil),                 // 23: segue.Routing
+	(*CollectionRoute)(nil),         // 24: segue.CollectionRoute
+	(*ShardRoute)(nil),              // 25: segue.ShardRoute
+	(*BudgetRequest)(nil),           // 26: segue.BudgetRequest
+	(*BudgetResponse)(nil),          // 27: segue.BudgetResponse
+	(*CreateCollectionRequest)(nil), // 28: segue.CreateCollectionRequest
+	(*AlterCollectionRequest)(nil),  // 29: segue.AlterCollectionRequest
+	(*DropCollectionRequest)(nil),   // 30: segue.DropCollectionRequest
+	(*SetAliasRequest)(nil),         // 31: segue.SetAliasRequest
+	(*ChangeDatabaseRequest)(nil),   // 32: segue.ChangeDatabaseRequest
+	(*CatalogChange)(nil),           // 33: segue.CatalogChange
+	(*DeliveryNotice)(nil),          // 34: segue.DeliveryNotice
+	(*DeliveryConfirmation)(nil),    // 35: segue.DeliveryConfirmation
+	(*CollectionRequest)(nil),       // 36: segue.CollectionRequest
+	(*CollectionState)(nil),         // 37: segue.CollectionState
+	(*Assignment)(nil),              // 38: segue.Assignment
+	(*BucketProgress)(nil),          // 39: segue.BucketProgress
+	(*GraceTimes)(nil),              // 40: segue.GraceTimes
+	(*CollectionGraceTimes)(nil),    // 41: segue.CollectionGraceTimes
+	(*ShardAssignment)(nil),         // 42: segue.ShardAssignment
+	(*DrainRecord)(nil),             // 43: segue.DrainRecord
+	nil,                             // 44: segue.NodeRegistration.ReadVersionsEntry
+	nil,                             // 45: segue.NodeRegistration.WriteVersionsEntry
+	nil,                             // 46: segue.NodeReport.FilterUsesEntry
+	nil,                             // 47: segue.ReadShiftReport.CallTotalsEntry
+	nil,                             // 48: segue.RequestCounts.CallCountsEntry
+	nil,                             // 49: segue.ReplicaReport.DeadRowCountsEntry
+	nil,                             // 50: segue.SearchHints.FilterUsesEntry
+	nil,                             // 51: segue.Routing.AliasesEntry
+	nil,                             // 52: segue.Routing.NameLossUnixMsEntry
+	nil,                             // 53: segue.Routing.DatabasesEntry
+	nil,                             // 54: segue.CreateCollectionRequest.AttributesEntry
+	nil,                             // 55: segue.AlterCollectionRequest.AttributesEntry
+	nil,                             // 56: segue.AlterCollectionRequest.MetricsEntry
+	nil,                             // 57: segue.ChangeDatabaseRequest.PropertiesEntry
+	nil,                             // 58: segue.BucketProgress.CollectionRevisionsEntry
+	nil,                             // 59: segue.BucketProgress.SchemaChangeCountsEntry
+	nil,                             // 60: segue.GraceTimes.CollectionsEntry
+	nil,                             // 61: segue.CollectionGraceTimes.StartUnixMsEntry
+	(*LogReport)(nil),               // 62: segue.LogReport
+	(*RecallAudit)(nil),             // 63: segue.RecallAudit
+	(*EffortCalibration)(nil),       // 64: segue.EffortCalibration
+	(*ClusterRecord)(nil),           // 65: segue.ClusterRecord
+	(*LogAssignment)(nil),           // 66: segue.LogAssignment
+	(*CollectionRecord)(nil),        // 67: segue.CollectionRecord
+	(*Manifest)(nil),                // 68: segue.Manifest
+	(*PathStep)(nil),                // 69: segue.PathStep
+	(*Schema)(nil),                  // 70: segue.Schema
+	(*SchemaChange)(nil),            // 71: segue.SchemaChange
+	(*Segment)(nil),                 // 72: segue.Segment
+	(*Shard)(nil),                   // 73: segue.Shard
+	(*Database)(nil),                // 74: segue.Database
+	(Metric)(0),                     // 75: segue.Metric
 }
 var file_seguepb_control_proto_depIdxs = []int32{
 	5,  // 0: segue.ClockResponse.time:type_name -> segue.ClusterTime
 	6,  // 1: segue.ClusterTime.gaps:type_name -> segue.ClockGap
-	43, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
-	44, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
+	44, // 2: segue.NodeRegistration.read_versions:type_name -> segue.NodeRegistration.ReadVersionsEntry
+	45, // 3: segue.NodeRegistration.write_versions:type_name -> segue.NodeRegistration.WriteVersionsEntry
 	8,  // 4: segue.NodeReport.registration:type_name -> segue.NodeRegistration
-	14, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
-	61, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
-	45, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
-	41, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
-	62, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
-	63, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
-	13, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
-	11, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
-	10, // 13: segue.NodeReport.store_latency:type_name -> segue.StoreLatency
-	46, // 14: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
-	47, // 15: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
-	48, // 16: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
-	15, // 17: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
-	16, // 18: segue.RunningIterations.views:type_name -> segue.RetainedView
-	64, // 19: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
-	65, // 20: segue.NodeDirective.logs:type_name -> segue.LogAssignment
-	18, // 21: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
-	22, // 22: segue.NodeDirective.routing:type_name -> segue.Routing
-	63, // 23: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
-	66, // 24: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
-	67, // 25: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
-	20, // 26: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
-	63, // 27: segue.SearchHints.effort_calibration:type_name -> segue.EffortCalibration
-	49, // 28: segue.SearchHints.filter_uses:type_name -> segue.SearchHints.FilterUsesEntry
-	21, // 29: segue.FilterUses.uses:type_name -> segue.FilterUse
-	0,  // 30: segue.FilterUse.structure:type_name -> segue.FilterStructure
-	68, // 31: segue.FilterUse.path:type_name -> segue.PathStep
-	23, // 32: segue.Routing.collections:type_name -> segue.CollectionRoute
-	50, // 33: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
-	51, // 34: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
-	52, // 35: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
-	66, // 36: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
-	24, // 37: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
-	69, // 38: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
-	53, // 39: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
-	54, // 40: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
-	55, // 41: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
-	70, // 42: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
-	1,  // 43: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
-	56, // 44: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
-	71, // 45: segue.CollectionState.segments:type_name -> segue.Segment
-	41, // 46: segue.Assignment.shards:type_name -> segue.ShardAssignment
-	42, // 47: segue.Assignment.drains:type_name -> segue.DrainRecord
-	57, // 48: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
-	58, // 49: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
-	59, // 50: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
-	60, // 51: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
-	72, // 52: segue.ShardAssignment.shard:type_name -> segue.Shard
-	8,  // 53: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
-	7,  // 54: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
-	7,  // 55: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
-	20, // 56: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
-	12, // 57: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
-	13, // 58: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
-	20, // 59: segue.SearchHints.FilterUsesEntry.value:type_name -> segue.FilterUses
-	73, // 60: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
-	74, // 61: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
-	40, // 62: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
-	9,  // 63: segue.Coordinator.Sync:input_type -> segue.NodeReport
-	25, // 64: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
-	27, // 65: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
-	28, // 66: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
-	29, // 67: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
-	30, // 68: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
-	31, // 69: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
-	2,  // 70: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
-	33, // 71: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
-	35, // 72: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
-	35, // 73: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
-	35, // 74: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
-	35, // 75: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
-	3,  // 76: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
-	17, // 77: segue.Coordinator.Sync:output_type -> segue.NodeDirective
-	26, // 78: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
-	32, // 79: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
-	32, // 80: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
-	32, // 81: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
-	32, // 82: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
-	32, // 83: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
-	32, // 84: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
-	34, // 85: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
-	36, // 86: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
-	36, // 87: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
-	36, // 88: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
-	66, // 89: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
-	4,  // 90: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
-	77, // [77:91] is the sub-list for method output_type
-	63, // [63:77] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	15, // 5: segue.NodeReport.replicas:type_name -> segue.ReplicaReport
+	62, // 6: segue.NodeReport.logs:type_name -> segue.LogReport
+	46, // 7: segue.NodeReport.filter_uses:type_name -> segue.NodeReport.FilterUsesEntry
+	42, // 8: segue.NodeReport.assigned_shards:type_name -> segue.ShardAssignment
+	63, // 9: segue.NodeReport.recall_audits:type_name -> segue.RecallAudit
+	64, // 10: segue.NodeReport.effort_calibration:type_name -> segue.EffortCalibration
+	14, // 11: segue.NodeReport.request_counts:type_name -> segue.RequestCounts
+	12, // 12: segue.NodeReport.read_shift:type_name -> segue.ReadShiftReport
+	11, // 13: segue.NodeReport.store_latency:type_name -> segue.StoreLatency
+	10, // 14: segue.NodeReport.heap:type_name -> segue.HeapReport
+	47, // 15: segue.ReadShiftReport.call_totals:type_name -> segue.ReadShiftReport.CallTotalsEntry
+	48, // 16: segue.RequestCounts.call_counts:type_name -> segue.RequestCounts.CallCountsEntry
+	49, // 17: segue.ReplicaReport.dead_row_counts:type_name -> segue.ReplicaReport.DeadRowCountsEntry
+	16, // 18: segue.ReplicaReport.running_iterations:type_name -> segue.RunningIterations
+	17, // 19: segue.RunningIterations.views:type_name -> segue.RetainedView
+	65, // 20: segue.NodeDirective.cluster:type_name -> segue.ClusterRecord
+	66, // 21: segue.NodeDirective.logs:type_name -> segue.LogAssignment
+	19, // 22: segue.NodeDirective.replicas:type_name -> segue.ReplicaAssignment
+	23, // 23: segue.NodeDirective.routing:type_name -> segue.Routing
+	64, // 24: segue.NodeDirective.effort_calibration:type_name -> segue.EffortCalibration
+	67, // 25: segue.ReplicaAssignment.collection:type_name -> segue.CollectionRecord
+	68, // 26: segue.ReplicaAssignment.manifest:type_name -> segue.Manifest
+	21, // 27: segue.ReplicaAssignment.filter_uses:type_name -> segue.FilterUses
+	64, // 28: segue.SearchHints.effort_calibration:type_name -> segue.EffortCalibration
+	50, // 29: segue.SearchHints.filter_uses:type_name -> segue.SearchHints.FilterUsesEntry
+	22, // 30: segue.FilterUses.uses:type_name -> segue.FilterUse
+	0,  // 31: segue.FilterUse.structure:type_name -> segue.FilterStructure
+	69, // 32: segue.FilterUse.path:type_name -> segue.PathStep
+	24, // 33: segue.Routing.collections:type_name -> segue.CollectionRoute
+	51, // 34: segue.Routing.aliases:type_name -> segue.Routing.AliasesEntry
+	52, // 35: segue.Routing.name_loss_unix_ms:type_name -> segue.Routing.NameLossUnixMsEntry
+	53, // 36: segue.Routing.databases:type_name -> segue.Routing.DatabasesEntry
+	67, // 37: segue.CollectionRoute.collection:type_name -> segue.CollectionRecord
+	25, // 38: segue.CollectionRoute.shards:type_name -> segue.ShardRoute
+	70, // 39: segue.CreateCollectionRequest.schema:type_name -> segue.Schema
+	54, // 40: segue.CreateCollectionRequest.attributes:type_name -> segue.CreateCollectionRequest.AttributesEntry
+	55, // 41: segue.AlterCollectionRequest.attributes:type_name -> segue.AlterCollectionRequest.AttributesEntry
+	56, // 42: segue.AlterCollectionRequest.metrics:type_name -> segue.AlterCollectionRequest.MetricsEntry
+	71, // 43: segue.AlterCollectionRequest.schema_change:type_name -> segue.SchemaChange
+	1,  // 44: segue.ChangeDatabaseRequest.change:type_name -> segue.DatabaseChange
+	57, // 45: segue.ChangeDatabaseRequest.properties:type_name -> segue.ChangeDatabaseRequest.PropertiesEntry
+	72, // 46: segue.CollectionState.segments:type_name -> segue.Segment
+	42, // 47: segue.Assignment.shards:type_name -> segue.ShardAssignment
+	43, // 48: segue.Assignment.drains:type_name -> segue.DrainRecord
+	58, // 49: segue.BucketProgress.collection_revisions:type_name -> segue.BucketProgress.CollectionRevisionsEntry
+	59, // 50: segue.BucketProgress.schema_change_counts:type_name -> segue.BucketProgress.SchemaChangeCountsEntry
+	60, // 51: segue.GraceTimes.collections:type_name -> segue.GraceTimes.CollectionsEntry
+	61, // 52: segue.CollectionGraceTimes.start_unix_ms:type_name -> segue.CollectionGraceTimes.StartUnixMsEntry
+	73, // 53: segue.ShardAssignment.shard:type_name -> segue.Shard
+	8,  // 54: segue.DrainRecord.registration:type_name -> segue.NodeRegistration
+	7,  // 55: segue.NodeRegistration.ReadVersionsEntry.value:type_name -> segue.VersionRange
+	7,  // 56: segue.NodeRegistration.WriteVersionsEntry.value:type_name -> segue.VersionRange
+	21, // 57: segue.NodeReport.FilterUsesEntry.value:type_name -> segue.FilterUses
+	13, // 58: segue.ReadShiftReport.CallTotalsEntry.value:type_name -> segue.CallTotals
+	14, // 59: segue.RequestCounts.CallCountsEntry.value:type_name -> segue.RequestCounts
+	21, // 60: segue.SearchHints.FilterUsesEntry.value:type_name -> segue.FilterUses
+	74, // 61: segue.Routing.DatabasesEntry.value:type_name -> segue.Database
+	75, // 62: segue.AlterCollectionRequest.MetricsEntry.value:type_name -> segue.Metric
+	41, // 63: segue.GraceTimes.CollectionsEntry.value:type_name -> segue.CollectionGraceTimes
+	9,  // 64: segue.Coordinator.Sync:input_type -> segue.NodeReport
+	26, // 65: segue.Coordinator.AcquireBudget:input_type -> segue.BudgetRequest
+	28, // 66: segue.Coordinator.CreateCollection:input_type -> segue.CreateCollectionRequest
+	29, // 67: segue.Coordinator.AlterCollection:input_type -> segue.AlterCollectionRequest
+	30, // 68: segue.Coordinator.DropCollection:input_type -> segue.DropCollectionRequest
+	31, // 69: segue.Coordinator.SetAlias:input_type -> segue.SetAliasRequest
+	32, // 70: segue.Coordinator.ChangeDatabase:input_type -> segue.ChangeDatabaseRequest
+	2,  // 71: segue.Coordinator.CheckResend:input_type -> segue.ResendCheck
+	34, // 72: segue.Coordinator.ConfirmDelivery:input_type -> segue.DeliveryNotice
+	36, // 73: segue.Coordinator.FlushCollection:input_type -> segue.CollectionRequest
+	36, // 74: segue.Coordinator.CompactCollection:input_type -> segue.CollectionRequest
+	36, // 75: segue.Coordinator.GetCollectionState:input_type -> segue.CollectionRequest
+	36, // 76: segue.Coordinator.GetCollectionRecord:input_type -> segue.CollectionRequest
+	3,  // 77: segue.Coordinator.ExchangeClock:input_type -> segue.ClockRequest
+	18, // 78: segue.Coordinator.Sync:output_type -> segue.NodeDirective
+	27, // 79: segue.Coordinator.AcquireBudget:output_type -> segue.BudgetResponse
+	33, // 80: segue.Coordinator.CreateCollection:output_type -> segue.CatalogChange
+	33, // 81: segue.Coordinator.AlterCollection:output_type -> segue.CatalogChange
+	33, // 82: segue.Coordinator.DropCollection:output_type -> segue.CatalogChange
+	33, // 83: segue.Coordinator.SetAlias:output_type -> segue.CatalogChange
+	33, // 84: segue.Coordinator.ChangeDatabase:output_type -> segue.CatalogChange
+	33, // 85: segue.Coordinator.CheckResend:output_type -> segue.CatalogChange
+	35, // 86: segue.Coordinator.ConfirmDelivery:output_type -> segue.DeliveryConfirmation
+	37, // 87: segue.Coordinator.FlushCollection:output_type -> segue.CollectionState
+	37, // 88: segue.Coordinator.CompactCollection:output_type -> segue.CollectionState
+	37, // 89: segue.Coordinator.GetCollectionState:output_type -> segue.CollectionState
+	67, // 90: segue.Coordinator.GetCollectionRecord:output_type -> segue.CollectionRecord
+	4,  // 91: segue.Coordinator.ExchangeClock:output_type -> segue.ClockResponse
+	78, // [78:92] is the sub-list for method output_type
+	64, // [64:78] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_control_proto_init() }
@@ -4055,15 +4148,16 @@ func file_seguepb_control_proto_init() {
 	file_seguepb_log_proto_init()
 	file_seguepb_recall_proto_init()
 	file_seguepb_control_proto_msgTypes[7].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[16].OneofWrappers = []any{}
-	file_seguepb_control_proto_msgTypes[35].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[17].OneofWrappers = []any{}
+	file_seguepb_control_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_control_proto_rawDesc), len(file_seguepb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

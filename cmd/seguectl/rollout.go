@@ -50,7 +50,7 @@ func (f *rolloutFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.options.OneAtATime, "one-at-a-time", false,
 		"restart one node at a time instead of in the widest safe waves")
 	flags.DurationVar(&f.options.StartTimeout, "start-timeout", 90*time.Second,
-		"halt if a restarted node has not joined after this time; 0 disables the check")
+		"halt if a restarted node is not ready and makes no progress for this time; 0 disables the check")
 	command.MarkFlagsOneRequired("restart-command", "kubernetes")
 	command.MarkFlagsRequiredTogether("restart-command", "inventory")
 	for _, name := range []string{"restart-command", "to", "build"} {

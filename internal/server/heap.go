@@ -14,15 +14,14 @@ import (
 const (
 	// The runtime lets a heap grow by at least minHeadroomBytes between two collections.
 	minHeadroomBytes = 4 << 20
-	maxHeadroomBytes = 128 << 20
+	maxHeadroomBytes = memory.MaxGarbageBytes
 	// targetCollectionInterval is the time that the headroom should last at the current allocation rate.
 	targetCollectionInterval = 2 * time.Second
 	defaultGCPercent         = 100
 	// A large heap consists of indexes and buffers without pointers, which a collection does not scan. Its garbage is at
 	// most maxHeadroomBytes, or largeHeapGCPercent of the live bytes if that is more.
-	largeHeapGCPercent = 25
-	// minGCPercent bounds the processor time that collections take near the memory limit.
-	minGCPercent = 20
+	largeHeapGCPercent = memory.LargeHeapGCPercent
+	minGCPercent       = memory.MinGCPercent
 	// runtimeMetadataBytes is about what the runtime's soft limit counts beside the heap.
 	runtimeMetadataBytes = 32 << 20
 )
@@ -94,7 +93,7 @@ func computeScarceGCPercent(liveBytes uint64) int {
 
 // limitGCPercent lowers percent so that garbage does not take the heap above two thirds of limitBytes.
 func limitGCPercent(percent int, liveBytes, limitBytes uint64) int {
-	headroomBytes := float64(limitBytes)*2/3 - float64(liveBytes)
+	headroomBytes := float64(memory.GetGarbageLimitBytes(limitBytes)) - float64(liveBytes)
 	return int(min(float64(percent), max(100*headroomBytes/float64(max(liveBytes, minHeadroomBytes)), minGCPercent)))
 }
 

@@ -18,7 +18,7 @@ Such an outdated node is restarted after 10 s. The signal is SIGTERM, so a node 
 
 ## What `--start-timeout` bounds
 
-It sums the time in which a node has a problem, so a node that keeps crashing also reaches it. A large replica can load for longer, so the sum restarts while the node's memory grows.
+It sums the time in which a node has a problem, so a node that keeps crashing also reaches it. A large replica can load for longer, so the sum restarts while the node's memory grows or it [reports progress](../bugs/bug-3561-download-halts-upgrade.md).
 The wait for a permit has no bound, since iterators and loads take minutes; it prints its blocker. The exception is a faulty node while nothing else restarts.
 A rollback waits for the target's nodes for only 10 s before it drains, because the release that it removes may keep them unready.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/segue-db/segue/internal/format/rabitq"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/ivf"
+	"github.com/segue-db/segue/internal/search/keyindex"
 )
 
 // The estimates of a task. journal/search/conversion-memory.md and journal/bugs/bug-302-query-node-memory.md derive them.
@@ -16,6 +17,8 @@ const (
 	// A replica builds a key index, deletes and scalar indexes for each new row, and rebuilds the merged index of
 	// the shard, which has a code and mergedRowBytes for each row.
 	taskRowBytes, mergedRowBytes = 96, 24
+	// A load also replaces the key index and the origins of the merged index, with reloadedRowBytes for each row of the shard.
+	reloadedRowBytes = keyindex.SetRowBytes + 5
 	// It builds the term index of one segment at a time in termBuildFactor times its size, and keeps that on its disk.
 	termBuildFactor = 3
 	// A worker has workerRowBytes for each row that it sorts, and for each tombstone in addition to its stored size.
@@ -97,10 +100,31 @@ func (t *Training) EstimateWorkerDemand(collection *seguepb.CollectionRecord) De
 
 // EstimateReplicaDemand returns what task takes on each replica of the shard.
 func (s Shard) EstimateReplicaDemand(task *Task) Demand {
-	rowCount, tombstoneCount := task.countEntries()
-	shardRowCount := countRows(s.listSegments())
+	replica := s.estimateOutputDemand(task)
 	if task.MergeTombstones != nil {
-		rowCount, shardRowCount = 0, 0
+		return replica
+	}
+	shardRowCount := countRows(s.listSegments())
+	for _, field := range s.Collection.GetSchema().GetFields() {
+		if dimension := int(field.GetDimension()); dimension > 0 {
+			codeBytes := uint64(rabitq.GetCodesSize(int(shardRowCount), dimension))
+			replica.MemoryBytes += codeBytes + shardRowCount*mergedRowBytes
+		}
+	}
+	return replica
+}
+
+// EstimateLoadBytes returns the heap in which a replica loads the outputs of a rewrite, without a rebuild of its merged
+// indexes.
+func (s Shard) EstimateLoadBytes(task *Task) uint64 {
+	return s.estimateOutputDemand(task).MemoryBytes + countRows(s.listSegments())*reloadedRowBytes
+}
+
+// estimateOutputDemand returns the part of EstimateReplicaDemand that does not depend on the size of the shard.
+func (s Shard) estimateOutputDemand(task *Task) Demand {
+	rowCount, tombstoneCount := task.countEntries()
+	if task.MergeTombstones != nil {
+		rowCount = 0
 	}
 	replica := Demand{MemoryBytes: (rowCount + tombstoneCount) * taskRowBytes, DiskBytes: task.InputBytes * diskFactor}
 	replica.DiskBytes += task.paddingBytes
@@ -108,10 +132,6 @@ func (s Shard) EstimateReplicaDemand(task *Task) Demand {
 		if schema.IsSparse(field) && rowCount > 0 {
 			replica.MemoryBytes += termBuildFactor * task.estimateSegmentBytes(task.TargetSegmentBytes)
 			replica.DiskBytes += task.InputBytes
-		} else if dimension := int(field.GetDimension()); dimension > 0 {
-			replica.MemoryBytes += uint64(
-				rabitq.GetCodesSize(int(shardRowCount), dimension),
-			) + shardRowCount*mergedRowBytes
 		}
 	}
 	return replica

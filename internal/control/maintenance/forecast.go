@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/control/compaction"
 	"github.com/segue-db/segue/internal/control/state"
@@ -20,31 +21,34 @@ const completionDelay = time.Second
 
 // forecast holds the peaks of a rehearsal, by node ID.
 type forecast struct {
-	usedMemoryBytes map[string]uint64
-	reserved        map[string]compaction.Demand
+	memory            map[string]memoryForecast
+	reservedDiskBytes map[string]uint64
+	// taskBytes has the memory of each conversion task on its worker.
+	taskBytes []uint64
 }
 
 func (f *forecast) observeNodes(nodes map[string]state.Node, room *headroom) {
-	if f.reserved == nil {
-		f.usedMemoryBytes, f.reserved = map[string]uint64{}, map[string]compaction.Demand{}
+	if f.memory == nil {
+		f.memory, f.reservedDiskBytes = map[string]memoryForecast{}, map[string]uint64{}
 	}
 	for id, member := range nodes {
-		f.usedMemoryBytes[id] = max(f.usedMemoryBytes[id], member.Report.GetMemoryUsedBytes())
-		peak := f.reserved[id]
-		peak.DiskBytes = max(peak.DiskBytes, room.sumReservations(id).DiskBytes)
-		// A node loads outputs and rebuilds indexes for one task at a time.
-		for _, demands := range room.reservations {
-			peak.MemoryBytes = max(peak.MemoryBytes, demands[id].MemoryBytes)
-		}
-		f.reserved[id] = peak
+		observed := f.memory[id]
+		observed.observeReport(member.Report)
+		f.memory[id], f.reservedDiskBytes[id] = observed, max(
+			f.reservedDiskBytes[id],
+			room.sumReservations(id).DiskBytes,
+		)
 	}
 }
 
-// observeDemands follows observeNodes, and covers the replicas of the shards that were not sampled.
+// observeDemands follows observeNodes, and covers the shards that were not sampled.
 func (f *forecast) observeDemands(demands []shardDemand) {
 	for _, demand := range demands {
+		f.taskBytes = append(f.taskBytes, demand.taskBytes...)
 		for _, id := range demand.replicaNodeIDs {
-			f.reserved[id] = getMaxDemand(f.reserved[id], demand.replica)
+			observed := f.memory[id]
+			observed.loadBytes = append(observed.loadBytes, demand.loadBytes)
+			f.memory[id], f.reservedDiskBytes[id] = observed, max(f.reservedDiskBytes[id], demand.replica.DiskBytes)
 		}
 	}
 }
@@ -138,18 +142,35 @@ func extrapolateSeconds(trials []*trial, totalBytes float64, startTime, endTime 
 	return 2*half.Seconds() + max(totalBytes-sumBytes(endTime), 0)/max(rate, 1)
 }
 
-// addNodeForecast takes a worker's memory from its reports. No replica loads the outputs, so a query node gets the
-// estimates by which the conversion admits its tasks.
+// estimateMemoryBytes assumes that the conversion fills every slot. A rehearsal often does not, because the budget
+// starts low.
+func (r *rehearsal) estimateMemoryBytes(member state.Node) uint64 {
+	var loadCount int
+	var workerBytes uint64
+	if member.HasCapability(node.CapabilityQuery) {
+		slotCount, _ := r.runner.Pool.CountBackgroundSlots(true)
+		loadCount = max(slotCount, 1)
+	}
+	if member.HasCapability(node.CapabilityCompact) {
+		workerBytes = sumLargest(r.forecast.taskBytes, r.runner.Pool.CountWorkerSlots(member.Registration))
+	}
+	observed := r.forecast.memory[member.Registration.GetId()]
+	return observed.estimatePeakBytes(
+		loadCount,
+		workerBytes,
+		cmp.Or(member.Report.GetMemoryLimitBytes(), memory.Unlimited),
+	)
+}
+
 func (r *rehearsal) addNodeForecast(member state.Node, storedBytes, growthBytes uint64) {
 	id, report := member.Registration.GetId(), member.Report
 	predicted := &seguepb.NodeForecast{
 		Id: id, MemoryLimitBytes: report.GetMemoryLimitBytes(),
-		PeakMemoryBytes: max(r.forecast.usedMemoryBytes[id], report.GetMemoryUsedBytes()),
+		PeakMemoryBytes: r.estimateMemoryBytes(member),
 		// The reservation is twice the inputs, which a worker has throughout a task.
-		PeakDiskBytes: r.forecast.reserved[id].DiskBytes / 2,
+		PeakDiskBytes: r.forecast.reservedDiskBytes[id] / 2,
 	}
 	if member.HasCapability(node.CapabilityQuery) {
-		predicted.PeakMemoryBytes += r.forecast.reserved[id].MemoryBytes
 		// A replica has the outputs beside the inputs for only the last part of a task.
 		predicted.PeakDiskBytes = storedBytes + growthBytes + predicted.PeakDiskBytes/2
 	}

@@ -143,6 +143,7 @@ func (r *rehearsal) runPhases(ctx context.Context, duration time.Duration) error
 			return false, nil
 		}
 		demands = r.listShardDemandsLocked()
+		r.forecast.observeNodes(r.runner.Pool.Nodes, &r.headroom)
 		r.forecast.observeDemands(demands)
 		r.fillForecastLocked(startTime, endTime)
 		clear(r.claimed)

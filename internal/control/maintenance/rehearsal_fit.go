@@ -19,6 +19,9 @@ import (
 type shardDemand struct {
 	replicaNodeIDs  []string
 	replica, worker compaction.Demand
+	// loadBytes is the largest result of EstimateLoadBytes. taskBytes has the memory of each task on its worker.
+	loadBytes uint64
+	taskBytes []uint64
 }
 
 func getMaxDemand(left, right compaction.Demand) compaction.Demand {
@@ -35,7 +38,15 @@ func (r *rehearsal) listShardDemandsLocked() (demands []shardDemand) {
 		for tasks := r.planRewrites(shard, nil); len(tasks) > 0; tasks = r.planRewrites(shard, planned) {
 			for _, task := range tasks {
 				demand.replica = getMaxDemand(demand.replica, shard.stored.EstimateReplicaDemand(task))
-				demand.worker = getMaxDemand(demand.worker, task.EstimateWorkerDemand(1))
+				demand.loadBytes = max(demand.loadBytes, shard.stored.EstimateLoadBytes(task))
+				worker := task.EstimateWorkerDemand(1)
+				demand.worker, demand.taskBytes = getMaxDemand(
+					demand.worker,
+					worker,
+				), append(
+					demand.taskBytes,
+					worker.MemoryBytes,
+				)
 			}
 			planned = append(planned, tasks...)
 		}

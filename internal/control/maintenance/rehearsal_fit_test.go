@@ -10,8 +10,6 @@ import (
 
 	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
-	"github.com/segue-db/segue/internal/cluster/node"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -74,31 +72,4 @@ func TestRehearsalNamesAQueryNodeWhoseShardItDoesNotSample(t *testing.T) {
 			})
 		})
 	}
-}
-
-// No replica loads the outputs of a rehearsal. With 250 million rows, a query node's forecast was 42% of its real
-// peak (journal/control/rehearsal.md). The simulated nodes have no real peak, so this test applies that ratio.
-func TestKnownBugRehearsalPassesAQueryNodeWithinTheErrorOfItsForecast(t *testing.T) {
-	runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
-		const limitBytes, forecastFraction = 1 << 30, 0.42
-		collectionID := c.createCollection("c", 2, noMetric)
-		c.insertAndFlush(collectionID, 0, 100)
-		c.setResources(node.CapabilityQuery, collectionID, &seguepb.NodeReport{
-			MemoryLimitBytes: limitBytes, MemoryUsedBytes: limitBytes / 2, MemoryAvailableBytes: limitBytes / 2,
-		})
-		result, err := c.rehearseUpgrade(t.Context(), 0)
-		require.NoError(t, err)
-		var violation error
-		for _, predicted := range result.GetNodes() {
-			peakBytes := float64(predicted.GetPeakMemoryBytes()) / forecastFraction
-			if predicted.GetId() == "query" && peakBytes > limitBytes && len(result.GetShortages()) == 0 {
-				violation = fmt.Errorf(
-					"the rehearsal passes a node that may need %.0f of %d bytes",
-					peakBytes,
-					limitBytes,
-				)
-			}
-		}
-		knownbug.ExpectFailure(t, "BUG-2834", violation)
-	})
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// minMemoryIncreaseBytes is the growth that shows that a node which is not ready still loads its replicas.
 	minMemoryIncreaseBytes = 32 << 20
+	// unreportedLoadFactor multiplies Options.StartTimeout for a query node whose status cannot show its downloads.
+	unreportedLoadFactor = 10
 
 	forcedStopAdvice = "read its log, or end its process with SIGINT and repeat the command"
 )
@@ -21,8 +23,9 @@ type nodeHistory struct {
 	// action is that of the latest listing.
 	action Action
 	// waitDuration sums the intervals in which the node had a problem, so that it also grows for one that keeps crashing.
-	waitDuration    time.Duration
-	peakMemoryBytes uint64
+	waitDuration time.Duration
+	// The peaks are those since the action began, so a node that repeats its start makes no progress.
+	peakMemoryBytes, peakLoadProgress uint64
 	// unjoinedTime is since when every status has lacked a report of the node, or zero.
 	unjoinedTime time.Time
 	hasJoined    bool
@@ -68,27 +71,54 @@ func (r *rollout) recordNodes(nodes []Node, status *seguepb.ClusterStatus, now t
 		} else if history.unjoinedTime.IsZero() {
 			history.unjoinedTime = now
 		}
-		problem := r.describeProblem(node, isSettled)
-		switch memoryBytes := node.Status.GetMemoryUsedBytes(); {
+		nodeTimeout := timeout
+		if mayLoadUnreported(node, hasMemoryReports) {
+			nodeTimeout *= unreportedLoadFactor
+		}
+		problem := r.describeProblem(node, isSettled, nodeTimeout)
+		switch {
 		case !isKnown || node.Action != history.action || problem == "" && !r.isRestarting:
-			history.action, history.waitDuration, history.peakMemoryBytes = node.Action, 0, 0
+			history.action, history.waitDuration = node.Action, 0
+			history.peakMemoryBytes, history.peakLoadProgress = 0, 0
 		case problem == "":
-		case !node.Status.GetReady() && memoryBytes > history.peakMemoryBytes+minMemoryIncreaseBytes:
-			history.waitDuration, history.peakMemoryBytes = 0, memoryBytes
+		case history.recordProgress(node.Status):
+			history.waitDuration = 0
 		default:
 			history.waitDuration += interval
 		}
-		if problem != "" && timeout > 0 && history.waitDuration > timeout {
+		if problem != "" && timeout > 0 && history.waitDuration > nodeTimeout {
 			return fmt.Errorf("%w: %s %s", ErrHalted, node.ID, problem)
 		}
 	}
 	return nil
 }
 
-// describeProblem returns "" unless Options.StartTimeout bounds the node's state. isSettled is set if no node stops
-// or starts.
-func (r *rollout) describeProblem(node Node, isSettled bool) string {
-	status, timeout := node.Status, r.options.StartTimeout
+// recordProgress reports whether a node that is not ready has loaded more than in any earlier status.
+func (h *nodeHistory) recordProgress(status *seguepb.NodeStatus) (hasProgress bool) {
+	if status.GetReady() {
+		return false
+	}
+	if memoryBytes := status.GetMemoryUsedBytes(); memoryBytes > h.peakMemoryBytes+minMemoryIncreaseBytes {
+		h.peakMemoryBytes, hasProgress = memoryBytes, true
+	}
+	if progress := status.GetRequestCounts().GetLoadProgress(); progress > h.peakLoadProgress {
+		h.peakLoadProgress, hasProgress = progress, true
+	}
+	return hasProgress
+}
+
+// mayLoadUnreported reports whether a restarted node may be downloading replicas, although its status has no progress.
+// That is a node before 0.8.0, or any under a leader without hasMemoryReports.
+func mayLoadUnreported(node Node, hasMemoryReports bool) bool {
+	status := node.Status
+	counts := status.GetRequestCounts()
+	return node.Action == Keep && status.GetReplicaCount() > 0 && !status.GetReady() && status.GetFault() == "" &&
+		(hasReported(status) || !hasMemoryReports) && (counts == nil || counts.LoadProgress == nil)
+}
+
+// describeProblem returns "" unless timeout bounds the node's state. isSettled is set if no node stops or starts.
+func (r *rollout) describeProblem(node Node, isSettled bool, timeout time.Duration) string {
+	status := node.Status
 	switch isKept, blocker := node.Action == Keep, status.GetDrainBlocker(); {
 	case node.IsStartPending:
 	case isKept && status == nil:
@@ -99,8 +129,8 @@ func (r *rollout) describeProblem(node Node, isSettled bool) string {
 	case isKept && status.GetFault() != "" && (!r.isRollback || !status.GetReady()):
 		return fmt.Sprintf("has had a fault for %s: %s", timeout, status.GetFault())
 	case isKept && !status.GetReady():
-		return fmt.Sprintf("has joined, and has not become ready within %s; read its log, or raise --start-timeout",
-			timeout)
+		return fmt.Sprintf("has joined, and has not become ready or shown progress for %s; read its log, "+
+			"or raise --start-timeout", timeout)
 	case isKept:
 	case node.IsStopping && blocker == "":
 		return fmt.Sprintf("has not stopped within %s; %s", timeout, forcedStopAdvice)

@@ -2,6 +2,18 @@ package nodeindex
 
 import "github.com/segue-db/segue/internal/format/rabitq"
 
+// EstimateRebuildBytes returns the heap of the largest group's merged indexes. One group is rebuilt at a time.
+func (x *Index) EstimateRebuildBytes() (byteCount int) {
+	needed := x.uses.getNeeds()
+	for _, r := range x.listReplicas() {
+		if view, isLoaded := r.replica.AcquireView(); isLoaded {
+			byteCount = max(byteCount, estimateListBytes(GetBinding(view).list, needed))
+			view.Release()
+		}
+	}
+	return byteCount
+}
+
 // estimateStaleBytes returns the heap of the merged indexes that rebuildStale replaces.
 func (g group) estimateStaleBytes(needed *needs, ratio int) (byteCount int) {
 	for _, set := range listPartSets(g.views) {

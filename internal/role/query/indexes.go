@@ -2,6 +2,7 @@ package query
 
 import (
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/query/nodeindex"
 	"github.com/segue-db/segue/internal/search/text"
@@ -35,6 +36,14 @@ func (c *component) updateIndexesLocked() {
 		indexes[collection.GetId()] = index
 	}
 	c.indexes = indexes
+}
+
+func (c *component) reportHeap(report *seguepb.NodeReport) {
+	report.Heap = &seguepb.HeapReport{}
+	report.Heap.LiveBytes, report.Heap.ObjectBytes = memory.ReadHeapSizes()
+	for _, index := range c.listIndexes() {
+		report.Heap.RebuildBytes += uint64(index.EstimateRebuildBytes())
+	}
 }
 
 func (c *component) reportFilterUses(report *seguepb.NodeReport) {

@@ -214,6 +214,8 @@ func (c *component) updateReplicasLocked(discarded *replica) {
 
 func (c *component) FillReport(report *seguepb.NodeReport) {
 	c.reportFilterUses(report)
+	c.reportLoadProgress(report)
+	c.reportHeap(report)
 	report.IsSaturated = c.scheduler.IsSaturated()
 	iterations := c.views.ListRunningIterations(c.config.IteratorPause)
 	for _, held := range *c.replicas.Load() {

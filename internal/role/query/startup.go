@@ -1,13 +1,19 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/segue-db/segue/api/seguepb"
 	"github.com/segue-db/segue/internal/base/syncutil"
+	"github.com/segue-db/segue/internal/storage/filecache"
 )
+
+// maxCountedAttempts bounds the attempts of a step of a replica's start that count as its progress.
+const maxCountedAttempts = 3
 
 // milestone is a point that the start of a replica reaches once.
 type milestone struct {
@@ -39,6 +45,8 @@ type startup struct {
 	// isUrgent is set while the reads of the shard wait for this replica. urgencyChanges follows its stores.
 	isUrgent       atomic.Bool
 	urgencyChanges chan struct{}
+	// progress is the replica's part of RequestCounts.load_progress.
+	progress atomic.Uint64
 }
 
 func newStartup(caughtUpCount *atomic.Int32) *startup {
@@ -46,6 +54,43 @@ func newStartup(caughtUpCount *atomic.Int32) *startup {
 		startTime: time.Now(), caughtUpCount: caughtUpCount, urgencyChanges: make(chan struct{}, 1),
 		opened: newMilestone(), indexed: newMilestone(), complete: newMilestone(), replayed: newMilestone(),
 	}
+}
+
+// countProgress returns attempt, whose work in the file cache adds to progress until it has succeeded, or has failed
+// maxCountedAttempts times. Later calls would keep progress rising on a replica that never serves. The result must not
+// be called concurrently.
+func (s *startup) countProgress(attempt func(context.Context) error) func(context.Context) error {
+	remainingCount := maxCountedAttempts
+	return func(ctx context.Context) error {
+		if remainingCount == 0 {
+			return attempt(ctx)
+		}
+		err := attempt(filecache.WithProgress(ctx, &s.progress))
+		if remainingCount--; err == nil {
+			remainingCount = 0
+		}
+		return err
+	}
+}
+
+// recordReplay counts an applied batch, up to the first read index.
+func (s *startup) recordReplay() {
+	if !s.replayed.isReached() {
+		s.progress.Add(1)
+	}
+}
+
+// reportLoadProgress sets RequestCounts.load_progress, unless the node is ready.
+func (c *component) reportLoadProgress(report *seguepb.NodeReport) {
+	if c.IsReady() {
+		return
+	}
+	var progress uint64
+	for _, held := range *c.replicas.Load() {
+		progress += held.startup.progress.Load()
+	}
+	report.RequestCounts = cmp.Or(report.RequestCounts, &seguepb.RequestCounts{})
+	report.RequestCounts.LoadProgress = &progress
 }
 
 // waitUntilUsable returns when the replica is complete, or indexed and urgent.

@@ -322,6 +322,7 @@ func (s *Residency) copyNextExtent(
 	}
 	r.mapped.setExtent(next, next)
 	s.addExtentSizeLocked(r.mapped, next, 1)
+	addProgress(ctx, len(pages))
 	r.acquireExtentsLocked()
 	return nil
 }
