@@ -5,6 +5,30 @@
 | Limit | State |
 | --- | --- |
 | A failover hid a cancellation from a waiting `node drain`, which then repeated its request ([BUG-622](bug-622-waiting-command-undoes-cancel.md)). | Fixed. The assignment in etcd has the cancelled processes, and the cancellation waits for its storage. An earlier leader ignores and drops the field. `TestNewLeaderShowsTheCancellationOfADrain`. |
-| `upgrade run` passes a build that answers wrongly without an error. | Open, and not built. `seguectl` cannot address a replica, and two replicas differ under writes, so the proxies would have to repeat exact reads on both at one log position. That is a new kind of read. The manual states the limit. |
-| `repair --yes` also repairs damage that an earlier preview lacked ([BUG-108](bug-108-unplanned-or-unreported-loss.md)). | Open, and not built. The leader cannot know which preview the operator has read: another operator's or a monitor's is an equal call. The command would have to carry the plan's digest, which is a new argument. |
+| `upgrade run` passes a build that answers wrongly without an error. | Open: see [below](#wrong-answers). `TestKnownBugUpgradePassesACanaryThatAnswersWrongly`. |
+| `repair --yes` also repaired damage that an earlier preview lacked ([BUG-108](bug-108-unplanned-or-unreported-loss.md)). | Fixed for one account: see [below](#the-preview-of-a-repair). `TestRepairRefusesALossThatThePreviewLacked`. |
 | A split after a rollback makes up to four times the shards. | Open. The earlier binary decides it. |
+
+## The preview of a repair
+
+`seguectl` stores each plan that it prints in the account's cache directory, by cluster ID. `--yes` refuses if its plan has a loss that the stored one lacks, and prints and stores the new plan. That costs one more status call.
+
+| Rejected | Why |
+| --- | --- |
+| The leader keeps the last plan | Another operator's or a monitor's call is equal, and a failover loses it. |
+| The plan's digest as an argument | It is a new setting, and protects only those who pass it. |
+| Refuse every loss without a stored plan | A container without a writable directory could never repair, and a script that passes only `--yes` has consented to any plan. |
+
+It does not cover a preview from another machine or account, or an object that is lost while `--yes` runs, between its check and the leader's audit.
+
+## Wrong answers
+
+The test puts a relay before the canary that changes one key in its responses. The only signal that the run has of answers is the recall, so it was tried with `--min-recall=0.99`. The run passes: audits repeat only
+approximate searches, and compare only keys and distances. No comparison of replicas was built. These were examined by reading:
+
+| Option | Obstacle |
+| --- | --- |
+| `seguectl` repeats exact reads | It cannot address a replica, and knows no filter or query of the clients. |
+| Compare the answers of a hedged read | Approximate hits differ between replicas, and so does any answer under writes. |
+| Compare the replicas' row counts in their reports | They differ under writes, and are right in most wrong builds. |
+| The new proxy repeats a sampled read as a strong, exact one on the old replica, the canary and the old replica again | This could work, since two equal old answers exclude most writes. But it needs reads that are bound to a node, and builds in the routing, which an earlier leader does not send. It adds three scans per sample while a replica is missing, finds no defect of the proxy, and would halt on every release that corrects an answer, unless a new setting overrides it. |
