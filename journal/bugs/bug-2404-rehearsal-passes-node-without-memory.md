@@ -7,7 +7,7 @@
 **Cause.** A shortage counted only after 3 s without any running task, so a blocked shard was skipped while other shards filled the duration.
 
 **Fix.** After its sample, the rehearsal plans every task of every shard, and applies the conversion's admission rule to each replica and to the workers. It also fails if a query node's forecast exceeds its limit.
-The forecast itself is still an estimate ([BUG-2834](../control/rehearsal.md#forecasts-of-2-minutes)).
+The forecast itself was too low ([BUG-2834](bug-2834-memory-forecast-too-low.md)).
 
 **Test.** `TestRehearsalNamesAQueryNodeWhoseShardItDoesNotSample`.
 

@@ -17,4 +17,7 @@
 **Test.** `TestNodeThatDownloadsWithoutMoreMemoryExceedsTheStartTimeout`, `TestNodeWhoseLoadStopsOrRepeatsHaltsTheUpgrade`, `TestNodeOfAnEarlierReleaseHasMoreTimeToLoad`,
 `TestNodeReportsItsDownloadsAndItsReplayUntilItIsReady`, `TestLoadThatKeepsFailingStopsCountingAsProgress`.
 
+On processes, a canary under a leader of 0.7.0 downloaded for 39 s at 2 MiB/s, with `--start-timeout=20s`. Without the fix the run halted after 22 s. With it, and without the tenfold timeout, it passed once and halted once:
+a part counts only when it is complete, and all parts share the link. A node downloads up to 32 parts of 4 MiB at a time, so the default of 90 s needs about 1.5 MiB/s. Counting single bytes was rejected, since parts that keep timing out would then be progress.
+
 **Cost.** One atomic addition per downloaded part. Under a leader of d58eb88 or cb30d00, a query node that never becomes ready halts the run after 15 minutes instead of 90 s.

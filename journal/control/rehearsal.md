@@ -70,3 +70,5 @@ One run each, under load. A cell is forecast / real, and memory is in MiB.
 | [250 million rows](../measurements/250-million-rows.md) | 261 / 297 | 169,935 / 172,287 | 0.91 to 1.20 times | **34 to 58% too low** |
 
 The duration and the bytes are within 25% in all four. **The memory is not,** and it errs on the unsafe side. No replica loads a rehearsal's outputs, so a query node's forecast is an estimate and no measurement.
+
+## The memory forecast is a bound
