@@ -55,6 +55,23 @@ The earlier wait therefore stays, but protects nothing. Its wait for the proxies
 - The end of an iterator also goes to the fallbacks. Otherwise its view there would seem to be the last one for a minute.
 - The wait does not count towards the restart timeout of 2 minutes. A split during it revokes the permit, so that the node loads the children.
 
+## Runs on real processes
+
+Twelve clients ran iterators on four query nodes, under upserts, five flush requests per second and splits. Each row is one run on a busy host.
+
+| Operations | Iterators | Expired |
+| --- | --- | --- |
+| Restarts and a decommission of two nodes, with pauses of 0.7 s | 547 | 0 |
+| The same before the check | 653 | 0, so only the tester's script shows the bug |
+| Restarts between the binaries of both generations, and decommissions | 549 | 0 |
+| Three rollbacks to 0.7.0 and back | 249 | 0 |
+| Two crashes of one node, and one of all | 137 | 12, all within a second of the crash of all |
+
+An earlier history check had 11 untraced expiries, in runs with 35 crashes of all nodes. Its logs were not at hand, so the last row only suggests BUG-404.
+The decommissions took 45 to 137 s, and 99 s before the check. By reading, an iterator's end reaches only two of three serving holders, so the third waits a minute, and each split starts that wait again.
+
+`verify` keeps its `--iterator-pause` of 1 s. With the default, and a trial in which its iterators repeat a failed page, seed 12 took 141 s instead of 109 s. A fault during a first page still leaves a view that no client ends.
+
 ## Cost
 
 - The delivery of a permit waits for one report, which the new blocker triggers at once. The grant no longer waits for one. The end of a move waits up to a second, as before.
@@ -67,5 +84,6 @@ The earlier wait therefore stays, but protects nothing. Its wait for the proxies
 
 ## What remains
 
-BUG-404 stays open for crashes, memory shortages, long pauses and iterators of over 10 minutes. A proxy that applies no directive for 5 s is not awaited, so its first pages can still reach a departing replica.
+BUG-404 stays open for crashes, memory shortages, long pauses and iterators of over 10 minutes. After a failed copy one crash suffices ([BUG-3541](../bugs/bug-3541-failed-copy-lets-one-crash-expire-iterator.md)).
+A proxy that applies no directive for 5 s is not awaited, so its first pages can still reach a departing replica.
 By reading, a move can accept a report that was in transit while the last proxy applied the routing, since a move changes no directive that the report could acknowledge.
