@@ -11,3 +11,6 @@
 **Tests.** `TestHybridSearchReservesTheSumOfItsFilters`, `TestHybridSearchThatDoesNotFitIsRefusedAfterItsFirstFilter`, `TestFiltersOfHybridSearchHaveACommonLimit`.
 
 **Cost.** A hybrid search whose filters and sparse queries need over 256 MiB, such as 140,000 comparisons, is refused as invalid.
+
+**Regression, never released.** An independent tester (a model) of the fix sent a short filter of comparisons before large key lists. The forecast extrapolated its memory per byte, and 35 to 41% of 8 concurrent calls were refused.
+A later search is now forecast at no more than the mean of the earlier ones (`TestHybridSearchDoesNotExtrapolateASmallFilterToLargeInput`), and all 320 calls succeed.

@@ -15,3 +15,4 @@ That covers the flushes of a log owner too. [The options](../control/stalled-nod
 
 **Regression, never released.** An independent tester (a model) of the fix showed that a stream node with a stalled disk took no log when its peer crashed, so writes failed for the whole stall.
 A log needs no disk, so such a node is now its last resort (`TestLogNodeWithAStalledDiskTakesTheLogsOfACrashedPeer`).
+The same tester then stalled both nodes' disks, and all logs moved every 30 s. That fault now counts against an owner only while another log node has none (`TestLogsStayWhileTheDisksOfAllLogNodesAreStalled`).

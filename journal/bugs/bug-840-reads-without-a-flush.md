@@ -24,3 +24,6 @@ The first version failed for vectors: a batch fitted while it was awaited and wa
 
 The tests are `TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush`, which replaces the expected failure above, `TestBatchThatIsRefusedAgainAfterEachWaitIsSpilled` and `internal/query/shard/spill_linux_test.go`.
 Keys, numbers, codes and growing term indexes stay on the heap, so a burst of those still fails reads until a flush (`TestKnownBugAcceptedKeysBeyondTheHeapFailReadsUntilAFlush`).
+
+**A regression that stays.** An independent tester (a model) of the fix filled the cache disk of a spilled replica while no flush was possible, and then raised the memory limit of the running process.
+0.7.0 recovers then, but a spilled tail returns to the heap only with a load, so its reads kept failing. A copy back to the heap was not built. The fix stays, because the earlier failure needed no full disk.

@@ -60,6 +60,19 @@ func TestHybridSearchThatDoesNotFitIsRefusedAfterItsFirstFilter(t *testing.T) {
 	require.Zero(t, budget.GetUsedBytes())
 }
 
+func TestHybridSearchDoesNotExtrapolateASmallFilterToLargeInput(t *testing.T) {
+	server, _ := newMeteredServer(t, 2)
+	small, large := makeFilteredSearch(t, 200), makeMinimalSearch(t)
+	large.Dsl = "id > 0" + strings.Repeat(" ", 60<<10)
+	budget := NewMemoryBudget(64 << 20)
+	reservation, other := budget.NewReservation(), budget.NewReservation()
+	require.NoError(t, other.Grow(48<<20))
+	request := makeHybridSearch(large, 8)
+	request.Requests[0] = small
+	_, err := server.HybridSearch(WithReservation(t.Context(), &reservation), request)
+	require.NoError(t, err)
+}
+
 func TestFiltersOfHybridSearchHaveACommonLimit(t *testing.T) {
 	server, backend := newMeteredServer(t, 2)
 	backend.skipsLiveBytes = true

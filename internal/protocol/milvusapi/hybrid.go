@@ -139,7 +139,11 @@ func (p *hybridPlan) addSearches(reservation *Reservation, request *milvuspb.Hyb
 	for index, search := range searches {
 		remainingBytes -= inputBytes[index]
 		demandBytes := int(reservation.getDemand()-initialDemand) - forecast.byteCount
-		if err := forecast.setSize(demandBytes * remainingBytes / max(parsedBytes, 1)); err != nil {
+		// Larger input, such as vectors or keys, may expand far less than the earlier filters have.
+		forecastBytes := min(
+			demandBytes*remainingBytes/max(parsedBytes, 1), demandBytes*(len(searches)-index-1)/max(index, 1),
+		)
+		if err := forecast.setSize(forecastBytes); err != nil {
 			return err
 		}
 		if err := p.addSearch(reservation, search, request.GetPartitionNames()); err != nil {

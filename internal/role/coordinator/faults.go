@@ -34,6 +34,11 @@ func (n *nodeState) describeFault() string {
 	return ""
 }
 
+func (n *nodeState) hasOnlyDiskFault() bool {
+	return n.report.GetIsCacheDiskStalled() && n.report.GetBucketError() == "" && !n.port.IsUnreachable() &&
+		!n.lacksRouteForRole()
+}
+
 // canLead reports whether the node is a coordinator that may be given the leadership.
 func (n *nodeState) canLead() bool {
 	return n.live && !n.permit.IsGranted() && n.port.IsConfirmed() && !n.report.GetIsEtcdUnreachable() &&

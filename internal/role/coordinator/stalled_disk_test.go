@@ -61,3 +61,16 @@ func TestLogNodeWithAStalledDiskTakesTheLogsOfACrashedPeer(t *testing.T) {
 		require.Equal(c, slices.Repeat([]string{"log-0"}, testLogCount), c.listLogOwners())
 	})
 }
+
+func TestLogsStayWhileTheDisksOfAllLogNodesAreStalled(t *testing.T) {
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.setDiskStalled("log-0", true)
+		time.Sleep(time.Minute)
+		c.setDiskStalled("log-1", true)
+		for range 120 {
+			require.Equal(c, slices.Repeat([]string{"log-1"}, testLogCount), c.listLogOwners())
+			time.Sleep(time.Second)
+		}
+	})
+}
