@@ -21,6 +21,7 @@ const (
 // Invariant: a delivered permit is granted.
 type Permit struct {
 	isGranted, isDelivered bool
+	isPostponed            bool
 	grantTime              time.Time
 	grantRevision          uint64
 	blocker                string
@@ -30,6 +31,12 @@ type Permit struct {
 func (p *Permit) Grant(revision uint64, now time.Time) {
 	*p = Permit{isGranted: true, grantTime: now, grantRevision: revision}
 }
+
+// Postpone moves the time of the grant to now.
+func (p *Permit) Postpone(now time.Time) { p.isPostponed, p.grantTime = true, now }
+
+// IsPostponed reports whether the conditions of the grant may be older than GetGrantTime.
+func (p *Permit) IsPostponed() bool { return p.isPostponed }
 
 // Deliver lets the node stop. The permit must be granted.
 func (p *Permit) Deliver() { p.isDelivered, p.blocker = true, "" }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/cluster/node"
+	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
 func (c *testCluster) listFirstShardRoutes() []*seguepb.ShardRoute {
@@ -105,6 +108,41 @@ func TestDepartingReplicaKeepsItsLastViewThroughASplit(t *testing.T) {
 				require.False(c, c.getDirective(sourceID).GetDrainPermitted())
 				c.setViews(sourceID, nil)
 				c.waitUntil("the permit", func() bool { return c.getDirective(sourceID).GetDrainPermitted() })
+			})
+		})
+	}
+}
+
+func TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure(t *testing.T) {
+	for name, injectFault := range map[string]func(c *testCluster){
+		"the peer has crashed": func(c *testCluster) { c.stopNode("query-1") },
+		"the bucket refuses writes": func(c *testCluster) {
+			c.nodes[c.leaderID].bucket.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
+				if request.Method == "PUT" {
+					return errOutage
+				}
+				return apply()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, Config{}, func(c *testCluster) {
+				c.startNodes(1, 2)
+				c.createCollection("items", 1)
+				c.startViewAtFallbackRoute("query-0")
+				c.requestDrain("query-0")
+				time.Sleep(10 * time.Second)
+				require.Contains(c, c.getDirective("query-0").GetDrainBlocker(), "search iterator needs")
+				injectFault(c)
+				time.Sleep(10 * time.Second)
+				c.setViews("query-0", nil)
+				time.Sleep(20 * time.Second)
+				require.False(c, c.getDirective("query-0").GetDrainPermitted())
+
+				if c.nodes[c.leaderID].bucket.SetInterceptor(nil); name == "the peer has crashed" {
+					c.startNode("query-1", 1, node.CapabilityQuery)
+				}
+				c.waitUntil("the permit", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
 			})
 		})
 	}
