@@ -24,7 +24,7 @@ A cursor is the key of a row, so the proxy looks up each possible key, as spelle
 
 | Rows found | Result |
 | --- | --- |
-| One | That reading |
+| One | That reading. If its quotes also form a valid filter that selects other rows, a refusal |
 | Several | A refusal |
 | None, and the string is invalid only because of its backslashes | Verbatim |
 | None, and the string is valid | Answered if both readings select the same rows, and otherwise refused |
@@ -39,3 +39,9 @@ The first search iterator appends `KEY not in ["A","B"]`. Its later pages have a
 150 keys in each of 18 collections had backslashes, quotes, a final backslash and the SDKs' own separators. In 80 scenarios each for Go, Java and Node (2.6.17 and 3.0.6), and 40 each for three versions of pymilvus, every query
 iterator was right, except for Node's [limit](../bugs/bug-3526-node-query-iterator-exceeds-limit.md). The first attempt at the search iterator failed in 22 of 80 scenarios, where an unescaped quote exposed a later key with the text
 ` and pk not in [`. The operator now counts only before a quote, and all passed.
+
+## Regression, never released
+
+An independent tester (a model) of the fix stored the key `' && tenant == 'b`. Node's valid query `id > '' && tenant == 'b'` then lost its second condition, and returned every tenant's rows.
+The wrong guess was that a stored key proves a cursor: any writer can store one. Such a page is now refused (`TestStoredKeyDoesNotReplaceTheConditionsOfAValidFilter`), and the key `a" or id > "` has moved to that test from one that asserted the bug.
+A stored key with backslashes can still move an application's own escaped bound, but removes no condition.

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -91,7 +92,19 @@ func (s *Server) parseQueryFilter(
 	case isFound && span == cursorSpan{}:
 		return parseText(text)
 	case isFound:
-		return parseText(span.escapeKey(text))
+		verbatim, err := parseText(span.escapeKey(text))
+		cursor := text[span.start:span.end]
+		_, isLiteral := filter.ParseString(text[span.start-1 : span.end+1])
+		if err != nil || isLiteral {
+			return verbatim, err
+		}
+		// Any writer can store a key that spells the conditions of another client's filter.
+		if written, err := parseText(text); err == nil {
+			return written, s.checkSameRows(ctx, collection, written, verbatim, cursor)
+		} else if errors.Is(err, ErrUnavailable) {
+			return nil, err
+		}
+		return verbatim, nil
 	}
 	// The cursor's row has been deleted, or text is the application's own.
 	span := spans[0]

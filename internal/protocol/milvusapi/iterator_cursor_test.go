@@ -59,7 +59,7 @@ var cursorFormats = []string{
 func TestQueryIteratorContinuesAfterAnUnescapedKey(t *testing.T) {
 	keys := []string{
 		`C:\Users\a`, `\\nas\reports`, `docs\`, `docs\report0`, `docs\report1`, `scans\170100`, `scans\170101`, `plain`,
-		`o'brien`, `5" screen`, `["a","b"]`, `q\"r`, `a" or id > "`, `b" and (c`, `c' && d`, `d) and id > "e`, `50\%`,
+		`o'brien`, `5" screen`, `["a","b"]`, `q\"r`, `b" and (c`, `c' && d`, `d) and id > "e`, `50\%`,
 	}
 	slices.Sort(keys)
 	for _, format := range cursorFormats {
@@ -82,6 +82,17 @@ func TestQueryIteratorContinuesAfterADeletedKeyOrFails(t *testing.T) {
 		require.ErrorContains(t, err, "unescaped cursor")
 		_, err = queryKeys(t, []string{`a\b`, `a\\b`}, fmt.Sprintf(format, `a\\b`))
 		require.ErrorContains(t, err, "unescaped cursor")
+	}
+}
+
+func TestStoredKeyDoesNotReplaceTheConditionsOfAValidFilter(t *testing.T) {
+	for key, text := range map[string]string{
+		`a" or id > "`:   `id > "a" or id > ""`,
+		`" and id == "b`: `id > "" and id == "b"`,
+		`' && id == 'b`:  `id > '' && id == 'b'`,
+	} {
+		_, err := queryKeys(t, []string{key, "b", "c"}, text)
+		require.ErrorContains(t, err, "unescaped cursor", text)
 	}
 }
 
