@@ -6,6 +6,6 @@
 
 **Cause.** A restore turns the TTL off, because an old snapshot would otherwise be empty.
 
-**Fix.** The record keeps the value as suspended, and `seguectl status` shows it until a client sets or drops the property. Resuming the TTL at the restore was rejected: write times are in the files, so the rows of an old snapshot would be removed for good within seconds. An export's merged partitions and omitted masked keys are [BUG-3527](bug-3527-export-merges-partitions.md).
+**Fix.** The record keeps the value as suspended, and `seguectl status` shows it until a client sets or drops the property. Resuming the TTL at the restore was rejected: write times are in the files, so the rows of an old snapshot would be removed for good within seconds. An export's merged partitions and omitted masked keys are unchanged.
 
 **Tests.** `TestRestoreKeepsTheTTLSuspendedUntilAClientSetsOrDropsOne`.

@@ -40,16 +40,6 @@ type definition struct {
 	ShardCount       int32             `json:"shard_count"`
 	ConsistencyLevel string            `json:"consistency_level"`
 	Indexes          []indexDefinition `json:"indexes"`
-	// Partitions is empty unless the file has the column of partitionField.
-	Partitions []string `json:"partitions,omitempty"`
-}
-
-// listPartitions accepts a nil definition.
-func (d *definition) listPartitions() []string {
-	if d == nil {
-		return nil
-	}
-	return d.Partitions
 }
 
 type indexDefinition struct {

@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,9 +39,6 @@ type ExportOptions struct {
 	Observer     Observer
 }
 
-// errFirstPartition ends an export whose file lacks partitionField.
-var errFirstPartition = errors.New("the collection has got its first named partition")
-
 // sink writes one output file.
 type sink interface {
 	// encodeRows may run concurrently. The functions that it returns are called in the order of the rows.
@@ -73,16 +69,6 @@ func Export(
 	if ctx, options.Collection, err = c.selectDatabase(ctx, options.Collection); err != nil {
 		return 0, err
 	}
-	for {
-		if rowCount, err = c.exportFile(ctx, format, options); !errors.Is(err, errFirstPartition) {
-			return rowCount, err
-		}
-		c.reportNotice("%v, so the export starts again", err)
-		c.progress = Progress{}
-	}
-}
-
-func (c *client) exportFile(ctx context.Context, format Format, options ExportOptions) (rowCount int64, err error) {
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
 		return 0, err
@@ -90,19 +76,12 @@ func (c *client) exportFile(ctx context.Context, format Format, options ExportOp
 	if err := c.selectPartitions(ctx, source, options.Partition); err != nil {
 		return 0, err
 	}
+	if err := c.reportMaskedKeys(ctx, source); err != nil {
+		return 0, err
+	}
 	stored, err := c.readDefinition(ctx, source)
 	if err != nil {
 		return 0, err
-	}
-	e := &exporter{client: c, source: source, hasAllFields: format == Parquet || format == JSONLines}
-	fileSchema := widenSchema(source.schema)
-	if e.hasAllFields {
-		if e.maskedKeys, err = c.listMaskedKeys(ctx, source); err != nil {
-			return 0, err
-		}
-		if stored.Partitions = source.listPartitions(); len(stored.Partitions) > 0 {
-			e.hasPartitionColumn, fileSchema.Fields = true, append(fileSchema.Fields, partitionField)
-		}
 	}
 	definitionText, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {
@@ -110,6 +89,7 @@ func (c *client) exportFile(ctx context.Context, format Format, options ExportOp
 	}
 	writeRows := func(file *os.File) (err error) {
 		var output sink
+		fileSchema := widenSchema(source.schema)
 		switch format {
 		case Parquet:
 			output = newParquetSink(file, fileSchema, definitionText)
@@ -124,8 +104,7 @@ func (c *client) exportFile(ctx context.Context, format Format, options ExportOp
 			}
 		}
 		if err == nil {
-			e.output = output
-			err = e.copyRows(ctx)
+			err = c.copyRows(ctx, source, output)
 		}
 		if err == nil {
 			err = output.finishFile()
@@ -150,9 +129,6 @@ type exporter struct {
 	source           *collection
 	output           sink
 	expectedRowCount int
-	// hasAllFields is false for a file of vectors.
-	hasAllFields, hasPartitionColumn bool
-	maskedKeys                       []string
 	// pageRowCount follows the size of the rows that were read last.
 	pageRowCount atomic.Int64
 	// unplanned is the keys after the last planned range.
@@ -179,41 +155,16 @@ func (e *exporter) planRange(ctx context.Context) (func() (page, error), error) 
 	return func() (page, error) { return e.encodePage(ctx, keys, limit) }, err
 }
 
-// readPage also returns the keys that the page covers, which can include those of rows that have since been deleted.
-func (e *exporter) readPage(
-	ctx context.Context, keys keyRange, limit int,
-) (rows column.Batch, coveredKeys column.Column, hasMore bool, err error) {
-	if e.hasPartitionColumn {
-		return e.client.readPartitionedPage(ctx, e.source, keys, limit)
-	}
-	rows, hasMore, err = e.client.readPage(ctx, e.source, keys, limit)
-	if err != nil || rows.Len() == 0 {
-		return nil, coveredKeys, false, err
-	}
-	if e.hasAllFields && len(e.source.listPartitions()) > 0 {
-		return nil, coveredKeys, false, errFirstPartition
-	}
-	return rows, *rows.Keys(), hasMore, nil
-}
-
 func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (page, error) {
-	rows, coveredKeys, hasMore, err := e.readPage(ctx, keys, limit)
-	if err != nil || coveredKeys.Len() == 0 {
+	rows, hasMore, err := e.client.readPage(ctx, e.source, keys, limit)
+	if err != nil || rows.Len() == 0 {
 		return page{}, err
 	}
+	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
 	result := page{rowCount: rows.Len()}
-	if keys.above = getKey(&coveredKeys, coveredKeys.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
+	if keys.above = getKey(rows.Keys(), rows.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
 		result.remainder = &keys
 	}
-	if rows.Len() == 0 {
-		return result, nil
-	}
-	for _, name := range e.maskedKeys {
-		if err := e.client.addMaskedKey(ctx, e.source, rows, name); err != nil {
-			return page{}, err
-		}
-	}
-	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
 	if err := removeRepeatedKeys(e.source.schema, rows); err != nil {
 		return page{}, err
 	}
@@ -245,11 +196,9 @@ func removeRepeatedKeys(collectionSchema *seguepb.Schema, rows column.Batch) err
 
 // writeRange also reads the rest of a range that has grown since it was planned, or has very long rows.
 func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
-	for err == nil {
-		if next.rowCount > 0 {
-			if err := next.writeRows(); err != nil {
-				return err
-			}
+	for err == nil && next.rowCount > 0 {
+		if err := next.writeRows(); err != nil {
+			return err
 		}
 		if e.client.addProgress(
 			next.rowCount,
@@ -262,8 +211,7 @@ func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
 	return err
 }
 
-func (e *exporter) copyRows(ctx context.Context) error {
-	c, source := e.client, e.source
+func (c *client) copyRows(ctx context.Context, source *collection, output sink) error {
 	name := source.description.GetCollectionName()
 	statistics, err := callWithRetry(
 		ctx,
@@ -287,7 +235,7 @@ func (e *exporter) copyRows(ctx context.Context) error {
 		}
 		expectedRowCount = max(int(rowCount), 1)
 	}
-	e.expectedRowCount = expectedRowCount
+	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
 	e.pageRowCount.Store(firstPageRows)
 	if err := runOrdered(
 		ctx,

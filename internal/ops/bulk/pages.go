@@ -102,28 +102,6 @@ func (c *client) findKeyAt(
 	return nil, err
 }
 
-func convertKeys(source *collection, found *schemapb.ScalarField) column.Column {
-	keys := schema.NewColumn(source.key)
-	for _, key := range found.GetLongData().GetData() {
-		keys.AppendInt64(key)
-	}
-	for _, key := range found.GetStringData().GetData() {
-		keys.Append([]byte(key))
-	}
-	return keys
-}
-
-// readKeys returns the first keys of a range, and the limit that it has applied. That is lower for very long keys.
-func (c *client) readKeys(
-	ctx context.Context, source *collection, selection keyRange, limit int,
-) (keys column.Column, appliedLimit int, err error) {
-	_, found, err := c.queryRange(ctx, source, selection, source.key.GetName(), 0, limit)
-	if limit > 1 && selection.listed == nil && isRefusal(err, milvusapi.ErrInvalid) {
-		return c.readKeys(ctx, source, selection, max(limit/8, 1))
-	}
-	return convertKeys(source, found), limit, err
-}
-
 // readPage returns the first whole rows of a range, at most limit, and whether more may follow.
 func (c *client) readPage(
 	ctx context.Context,
