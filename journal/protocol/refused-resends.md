@@ -18,6 +18,8 @@ A call that may be a resend gets status 100, 101, 109, 200 or 1100 only if no lo
 | Anything else, also only the key's marker after a recent added field | An unknown outcome |
 | Nothing, because a lookup failed | `UNAVAILABLE` |
 
+`UNAVAILABLE` is outside this rule, and covers only its own attempt ([BUG-3600](../bugs/bug-3600-refused-repetition-claims-no-effect.md)).
+
 A lookup in the current collection first revokes tokens, so that an attempt in transit is not logged after the refusal.
 
 **Remains.** A revocation does not stop a delete by filter that is in transit. A failed authentication, a missing privilege and a dropped database precede the lookup.

@@ -110,7 +110,7 @@ func TestStalledRESTWriteIsRefusedOnlyAfterADeleteThatMatchesItsRows(t *testing.
 	finishInsert := c.startRESTCall("entities/insert", "", fmt.Sprintf(body, "", "current"))
 	time.Sleep(3 * time.Second)
 	c.requireRESTData("entities/delete", "", deletion)
-	require.Contains(t, finishMatching().Message, "no row was written")
+	require.Contains(t, finishMatching().Message, "this attempt wrote no row")
 	require.Empty(t, finishUpsert().Message)
 	require.Empty(t, finishInsert().Message)
 	c.requireRESTCount(0, "items", "label == 'expired'")

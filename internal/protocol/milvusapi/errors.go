@@ -14,8 +14,12 @@ import (
 
 // The classes of failure. Of these, only ErrOutcomeUnknown can follow a change to the rows.
 var (
-	// ErrUnavailable marks a transient failure. The request had no effect and may be sent again.
+	// ErrUnavailable marks a transient failure. This attempt had no effect and may be sent again. An earlier attempt of
+	// the same call may have been applied.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrBackpressure is the ErrUnavailable of a collection that refuses writes, possibly for longer than the logs
+	// remember an idempotency key.
+	ErrBackpressure = fmt.Errorf("%w: this attempt wrote no row: backpressure", ErrUnavailable)
 	// ErrOutcomeUnknown marks a write of which any part may have been applied, or may still be.
 	ErrOutcomeUnknown      = errors.New("outcome unknown")
 	ErrInvalid             = errors.New("invalid parameter")

@@ -27,7 +27,11 @@ func (r *TokenRevocation) RevokeOnce(ctx context.Context, revoke func() error) e
 		return revoke()
 	}
 	if err := r.slot.Acquire(ctx, 1); err != nil {
-		return NewError(ErrUnavailable, "no row was written: wait for the connection's revocation of tokens: %v", err)
+		return NewError(
+			ErrUnavailable,
+			"this attempt wrote no row: wait for the connection's revocation of tokens: %v",
+			err,
+		)
 	}
 	defer r.slot.Release(1)
 	if r.IsDone() {

@@ -3,6 +3,7 @@ package milvusapi
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -55,11 +56,36 @@ func (s *Server) runWriteCall(ctx context.Context, call *writeCall) (*milvuspb.M
 	}
 	server := &Server{backend: s.backend, call: call}
 	result, err := call.run(server)
-	if backend, canFindWrites := s.backend.(ResendBackend); canFindWrites && isRefusal(err) {
+	backend, canFindWrites := s.backend.(ResendBackend)
+	if canFindWrites && isRefusal(err) {
 		result, err = server.reviewRefusal(ctx, backend, err)
+	} else if canFindWrites && errors.Is(err, ErrBackpressure) {
+		result, err = server.reviewBackpressure(ctx, backend, err)
 	}
 	call.recordOutcome(ctx, err)
+	if errors.Is(err, ErrUnavailable) && mayBeResend(ctx) {
+		err = fmt.Errorf(
+			"%w; if this is a resend, an earlier attempt may have been applied, so repeat the call unchanged",
+			err,
+		)
+	}
 	return result, err
+}
+
+// reviewBackpressure returns the result of a keyed call that the logs have wholly, and otherwise refusal. It revokes no
+// tokens, because refusal covers only this attempt.
+func (s *Server) reviewBackpressure(
+	ctx context.Context, backend ResendBackend, refusal error,
+) (*milvuspb.MutationResult, error) {
+	collection, err := backend.FindCachedCollection(ctx, s.call.collectionName)
+	if err != nil || findApplicationKey(ctx, collection) == "" {
+		return nil, refusal
+	}
+	result, err := s.lookUpCandidates(lookupBackend{ResendBackend: backend, target: collection}, s.call.run)
+	if err != nil {
+		return nil, refusal
+	}
+	return result, nil
 }
 
 // isRefusal reports whether err tells the application that the call has written no row, and is not retried as it is.

@@ -245,7 +245,7 @@ func TestPartialDeleteDoesNotClaimThatNoRowWasWritten(t *testing.T) {
 	backend.mutations = []record.Mutation{
 		{Rows: column.Batch{{FieldID: 101, Width: 8, Data: make([]byte, 8*deletePageRows)}}},
 	}
-	backend.writeErrors = []error{nil, NewError(ErrUnavailable, "no row was written: backpressure")}
+	backend.writeErrors = []error{nil, NewError(ErrUnavailable, "this attempt wrote no row: backpressure")}
 	_, err := server.Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: testCollectionName, Expr: "price > 1"})
 	require.EqualError(
 		t,

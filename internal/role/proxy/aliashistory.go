@@ -119,7 +119,7 @@ func (h *aliasHistory) ListFormerTargets(
 		holders, err := h.loadFormerHolders(ctx)
 		if err != nil {
 			return nil, milvusapi.NewError(milvusapi.ErrUnavailable,
-				"no row was written: read the former collections of %.255q: %v", name, err)
+				"this attempt wrote no row: read the former collections of %.255q: %v", name, err)
 		}
 		storedIDs = holders[name]
 	}
@@ -128,7 +128,7 @@ func (h *aliasHistory) ListFormerTargets(
 		stored, err := h.readStoredTarget(ctx, collectionID)
 		if err != nil {
 			return nil, milvusapi.NewError(milvusapi.ErrUnavailable,
-				"no row was written: read the record of former collection %d: %v", collectionID, err)
+				"this attempt wrote no row: read the record of former collection %d: %v", collectionID, err)
 		}
 		if !stored.isExpired() {
 			name := catalog.FormatReservedName(collectionID, "")

@@ -249,7 +249,11 @@ func (w *Writer) FindWrite(
 	operation.template.CollectionName = formerName
 	err := operation.findEarlierAttempt(ctx)
 	if errors.Is(err, wal.ErrNotLogged) {
-		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
+		return milvusapi.WriteResult{}, milvusapi.NewError(
+			milvusapi.ErrUnavailable,
+			"this attempt wrote no row: %v",
+			err,
+		)
 	}
 	return operation.getResult(), err
 }

@@ -49,7 +49,7 @@ func (w *Writer) FindRowCount(
 	lookup.MatchesIDPrefix = true
 	isFound, err = w.logs.FindRequest(ctx, lookup)
 	if err != nil {
-		return 0, false, milvusapi.NewError(milvusapi.ErrUnavailable, "no row was written: %v", err)
+		return 0, false, milvusapi.NewError(milvusapi.ErrUnavailable, "this attempt wrote no row: %v", err)
 	}
 	return int(binary.LittleEndian.Uint64(lookup.ID[wal.RequestIDPrefixBytes:])), isFound, nil
 }

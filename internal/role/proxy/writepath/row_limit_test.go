@@ -18,7 +18,7 @@ func TestCollectionAtTheRowLimitAcceptsOnlyDeletes(t *testing.T) {
 		collection.IsAtRowLimit = true
 		w := newTestWriter(logs, 1)
 		w.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
-		require.ErrorIs(t, writeMutation(t, w, collection), milvusapi.ErrUnavailable)
+		require.ErrorIs(t, writeMutation(t, w, collection), milvusapi.ErrBackpressure)
 		require.Empty(t, logs.records[0])
 
 		deletion := record.Mutation{Operation: record.Delete, Rows: makeMutation().Rows[:1]}

@@ -100,15 +100,15 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 	// Without a leader, the end of the refusal would never be announced.
 	if request.Collection.GetOverloaded() && w.directives.IsFresh() {
 		return milvusapi.WriteResult{}, milvusapi.NewError(
-			milvusapi.ErrUnavailable,
-			"no row was written: backpressure: the compaction of collection %q is far behind, or its replicas lag or lack memory",
+			milvusapi.ErrBackpressure,
+			"the compaction of collection %q is far behind, or its replicas lag or lack memory",
 			request.Collection.GetName(),
 		)
 	}
 	if request.Collection.GetIsAtRowLimit() && request.Operation != record.Delete && w.directives.IsFresh() {
 		return milvusapi.WriteResult{}, milvusapi.NewError(
-			milvusapi.ErrUnavailable,
-			"no row was written: backpressure: the query nodes of collection %q lack the memory to load more rows; "+
+			milvusapi.ErrBackpressure,
+			"the query nodes of collection %q lack the memory to load more rows; "+
 				"delete rows, or add memory or query nodes",
 			request.Collection.GetName(),
 		)

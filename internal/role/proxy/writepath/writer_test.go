@@ -161,7 +161,7 @@ func TestWriteIsRetryableOnlyIfNoLogCanHaveAcceptedAnyPart(t *testing.T) {
 			err := writeMutation(t, newTestWriter(test.logs, 1), writetest.MakeCollection(2))
 			assert.ErrorIs(t, err, test.expectedError, name)
 			if errors.Is(err, milvusapi.ErrOutcomeUnknown) {
-				assert.NotRegexp(t, "not logged|no row was written", err.Error(), name)
+				assert.NotRegexp(t, "not logged|this attempt wrote no row", err.Error(), name)
 			}
 			assert.Equal(t, test.expectedRecordCount, len(test.logs.records[0])+len(test.logs.records[1]), name)
 		})
@@ -184,7 +184,7 @@ func TestOverloadedCollectionRefusesWritesOnlyWhileTheProxyHasALeader(t *testing
 		w := newTestWriter(logs, 1)
 		w.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
 		err := writeMutation(t, w, overloaded)
-		assert.ErrorIs(t, err, milvusapi.ErrUnavailable)
+		assert.ErrorIs(t, err, milvusapi.ErrBackpressure)
 		assert.Empty(t, logs.records[0])
 		assert.NoError(t, writeMutation(t, w, writetest.MakeCollection(1)))
 		time.Sleep(2 * time.Second)

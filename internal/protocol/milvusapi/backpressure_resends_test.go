@@ -1,0 +1,48 @@
+package milvusapi
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// refusingBackend answers each write with writeError.
+type refusingBackend struct {
+	*lookupResultBackend
+	writeError error
+}
+
+func (b *refusingBackend) Write(context.Context, *WriteRequest) (WriteResult, error) {
+	return WriteResult{}, b.writeError
+}
+
+func newRefusingServer(t *testing.T, writeError, lookupError error) *Server {
+	return NewServer(&refusingBackend{&lookupResultBackend{newChangingBackend(t, nil, nil), lookupError}, writeError})
+}
+
+func TestKeyedResendOfAnAppliedWriteSucceedsUnderBackpressure(t *testing.T) {
+	server, request := newRefusingServer(t, ErrBackpressure, nil), makeUpsert("", false)
+	result, err := server.Upsert(addHeaders(t, "idempotency-key=a"), request)
+	require.NoError(t, err)
+	assert.EqualValues(t, request.GetNumRows(), result.GetUpsertCnt())
+
+	_, err = server.Upsert(t.Context(), request)
+	assert.Equal(t, ErrBackpressure, err, "a call without a key is not looked up")
+}
+
+func TestTransientRefusalOfAKeyedWriteCoversOnlyItsAttempt(t *testing.T) {
+	for name, test := range map[string]struct{ writeError, lookupError error }{
+		"absent":         {ErrBackpressure, ErrWriteNotFound},
+		"partly written": {ErrBackpressure, ErrOutcomeUnknown},
+		"failed lookup":  {ErrBackpressure, ErrUnavailable},
+		"overload":       {NewError(ErrUnavailable, "overload"), nil},
+	} {
+		server := newRefusingServer(t, test.writeError, test.lookupError)
+		_, err := server.Upsert(addHeaders(t, "idempotency-key=a"), makeUpsert("", false))
+		assert.ErrorIs(t, err, test.writeError, name)
+		assert.NotErrorIs(t, err, ErrOutcomeUnknown, name)
+		assert.ErrorContains(t, err, "an earlier attempt may have been applied", name)
+	}
+}
