@@ -12,4 +12,5 @@
 
 **Cost.** A successful call has up to three more comparisons with nil.
 
-**Limit.** A client that sends no deadline and disconnects at its own timeout is not counted. Its searches still enter the p99.
+**Regression, never released.** An independent tester (a model) of the fix saw `upgrade run` succeed while all 32 REST writes timed out. Without a deadline, a timeout equals a cancellation, so such a write is now a failure
+(`TestCancelledWriteWithoutADeadlineIsAFailure`). Such a read is still not counted, but its search enters the p99.

@@ -45,6 +45,14 @@ func TestOnlyFailuresThatReachAWaitingClientOfAValidCallAreCounted(t *testing.T)
 	}
 }
 
+func TestCancelledWriteWithoutADeadlineIsAFailure(t *testing.T) {
+	m := newMetrics(prometheus.NewRegistry())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	m.getWriteMetrics().RecordResult(ctx, time.Second, milvusapi.ErrOutcomeUnknown)
+	require.EqualValues(t, 1, m.getRequestCounts().GetFailureCount())
+}
+
 func TestReadThatItsClientCancelsIsNoFailure(t *testing.T) {
 	nodes := startNodes(t, 1)
 	collection := makeCollection(nodes)
