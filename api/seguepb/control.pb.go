@@ -982,7 +982,7 @@ type HeapReport struct {
 	// The results of memory.ReadHeapSizes.
 	LiveBytes   uint64 `protobuf:"varint,1,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	ObjectBytes uint64 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
-	// The merged indexes that the node can be rebuilding at one time, each beside its predecessor.
+	// What the rebuilds of merged indexes that can run at one time add to the heap.
 	RebuildBytes  uint64 `protobuf:"varint,3,opt,name=rebuild_bytes,json=rebuildBytes,proto3" json:"rebuild_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

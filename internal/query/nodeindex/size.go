@@ -1,15 +1,38 @@
 package nodeindex
 
-import "github.com/segue-db/segue/internal/format/rabitq"
+import (
+	"github.com/segue-db/segue/internal/format/rabitq"
+	"github.com/segue-db/segue/internal/query/shard"
+)
 
-// EstimateRebuildBytes returns the heap of the largest group's merged indexes. One group is rebuilt at a time.
+// EstimateRebuildBytes returns the most that the rebuild of one group adds to the heap: its merged indexes, and the
+// views that it holds while loads replace them. One group is rebuilt at a time.
 func (x *Index) EstimateRebuildBytes() (byteCount int) {
-	needed := x.uses.getNeeds()
+	// The key of a group is its first merged index.
+	needed, groupBytes := x.uses.getNeeds(), map[*Merged]int{}
 	for _, r := range x.listReplicas() {
-		if view, isLoaded := r.replica.AcquireView(); isLoaded {
-			byteCount = max(byteCount, estimateListBytes(GetBinding(view).list, needed))
-			view.Release()
+		view, isLoaded := r.replica.AcquireView()
+		if !isLoaded {
+			continue
 		}
+		if list := GetBinding(view).list; len(list) > 0 {
+			if groupBytes[list[0]] == 0 {
+				groupBytes[list[0]] = estimateListBytes(list, needed)
+			}
+			groupBytes[list[0]] += r.estimateViewBytes(view)
+			byteCount = max(byteCount, groupBytes[list[0]])
+		}
+		view.Release()
+	}
+	return byteCount
+}
+
+// estimateViewBytes returns the heap of the key index, deletes, scalar indexes, origins and unflushed rows of view.
+func (r *indexedReplica) estimateViewBytes(view *shard.View) int {
+	byteCount := int(r.replica.EstimateLoadBytes() + r.replica.CountUnflushedBytes())
+	for index := range view.Parts {
+		byteCount += view.Parts[index].RowCount * originRowBytes
+		view.Parts[index].Table.VisitIndexMemory(func(data []byte) { byteCount += len(data) })
 	}
 	return byteCount
 }

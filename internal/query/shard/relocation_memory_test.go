@@ -36,7 +36,8 @@ func TestRebuildEstimateIncludesCopiedColumnsAndCompactRows(t *testing.T) {
 	replica := c.loadWithoutUpdates()
 	merged := listMerged(replica, 0)[0].Source.Index
 	codeBytes := c.indexes[replica].EstimateRebuildBytes()
-	require.Greater(t, codeBytes, len(merged.GetLayout().Codes))
+	const keyIndexAndDeleteBytes = 10 * 6 * segmentKeyCount
+	require.Greater(t, codeBytes, len(merged.GetLayout().Codes)+keyIndexAndDeleteBytes)
 
 	recordCandidates(replica, 100_000)
 	c.updateIndex(replica)
