@@ -69,6 +69,34 @@ One run each, under load. A cell is forecast / real, and memory is in MiB.
 | `cold` with 800,000 rows, on a busy host | 85 / 70 | 3,062 / 3,055 | Within 12% | 22 to **26% too low** |
 | [250 million rows](../measurements/250-million-rows.md) | 261 / 297 | 169,935 / 172,287 | 0.91 to 1.20 times | **34 to 58% too low** |
 
-The duration and the bytes are within 25% in all four. **The memory is not,** and it errs on the unsafe side. No replica loads a rehearsal's outputs, so a query node's forecast is an estimate and no measurement.
+The duration and the bytes are within 25% in all four. **The memory was not,** and it erred on the unsafe side.
 
 ## The memory forecast is a bound
+
+**Wrong guess:** that the new formats need more heap. Heap profiles of a conversion of 3 million rows showed 172 MiB of replaced origin arrays and every retired segment's deletes: [a leak](../bugs/bug-3560-compactions-retain-old-segments.md).
+Without it, that node peaked at 650 MiB instead of 750 to 810. Loading sampled outputs in a separate process would not have shown it, and was not built.
+
+| Term of a query node | Source |
+| --- | --- |
+| The heap | Reported: the highest live size of the rehearsal, or the lowest size of all objects if no collection is recent |
+| A rebuild of each collection's largest merged index, with the views that it holds | Reported, and limited to what the node's budget admits. So it never causes a refusal. |
+| The largest load of each replica, as many as there are slots | The plan. Only one counts towards a refusal. |
+| Garbage, free pages and the runtime | The rules of the heap's tuner and of Go |
+
+A worker gets the admission's estimate for its largest tasks in all slots, up to its limit. Its measured peak was rejected: a rehearsal of 8 s showed a third to a half of the real one, and the budget of a later conversion is unknown.
+No constant was fitted. A node before 0.8.0 reports no heap, so all its memory counts as live and as rebuilt; it still has the leak.
+
+One run each, on a busy host, with 2 query nodes, 2 workers and 600 MiB/s. A cell is forecast / real in MiB, and the real peak is the highest report during the conversion. A star marks a run before the views of a rebuild were counted.
+
+| Data set | Written rows/s | Query nodes | Workers |
+| --- | --- | --- | --- |
+| 3M x 128-d, 1 shard, rehearsal of 8 s: before the fix | 800 | **592 / 746; 609 / 810** | **520 / 1,059; 334 / 1,010** |
+| The same, after it* | 800 | 1,226 / 653; 1,207 / 637 | 3,991 / 741; 3,991 / 795 |
+| The same with a memory limit of 1,100 MiB: passed, and converted | 800 | 832 / 495; 832 / 490 | 1,100 / 520; 1,100 / 521 |
+| `shop`, 2M x 96-d with five scalar fields, 4 shards* | 5,000 | 2,128 / 1,819; 2,104 / 1,857 | 3,960 / 760; 3,959 / 549 |
+| The same | 5,000 | 2,421 / 1,677; 2,390 / 1,605 | 3,958 / 793; 3,958 / 872 |
+| `wide`, 2M x 32-d with 500-byte strings, 2 shards | 2,500 | 1,215 / 737; 1,221 / 635 | 3,976 / 922; 3,976 / 901 |
+| 450,000 x 768-d, 3 shards* | 1,000 | 696 / 538; 679 / 546 | 3,977 / 859; 3,975 / 744 |
+
+In the first run of `shop`, a rebuild took one heap to 1,975 MiB just after the conversion. That small margin led to the term for its views.
+The price of a bound is its distance: up to 1.9 times a query node's peak, and 7 times a worker's. The forecast omits new rows and new filters after the rehearsal. It was not run again with 250 million rows.
