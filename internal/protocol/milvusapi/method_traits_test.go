@@ -36,9 +36,11 @@ func TestShutdownServesNodeDeletesByKeyAndDefersThoseByFilter(t *testing.T) {
 	defer cancel()
 	client := milvuspb.NewMilvusServiceClient(connection)
 	startDelete := func(name, filterText string) (callContext context.Context) {
-		// The call has no deadline, because one that precedes the shutdown's would not be deferred.
+		// A call whose deadline precedes the shutdown's would not be deferred.
+		longContext, cancelCall := context.WithTimeout(t.Context(), time.Hour)
+		t.Cleanup(cancelCall)
 		request := &milvuspb.DeleteRequest{CollectionName: name, Expr: filterText}
-		go func() { _, _ = client.Delete(t.Context(), request) }()
+		go func() { _, _ = client.Delete(longContext, request) }()
 		select {
 		case callContext = <-backend.calls:
 		case <-ctx.Done():
