@@ -93,6 +93,7 @@ One run each, on a busy host, with 2 query nodes, 2 workers and 600 MiB/s. A cel
 | 3M x 128-d, 1 shard, rehearsal of 8 s: before the fix | 800 | **592 / 746; 609 / 810** | **520 / 1,059; 334 / 1,010** |
 | The same, after it* | 800 | 1,226 / 653; 1,207 / 637 | 3,991 / 741; 3,991 / 795 |
 | The same with a memory limit of 1,100 MiB: passed, and converted | 800 | 832 / 495; 832 / 490 | 1,100 / 520; 1,100 / 521 |
+| The same rows, with the default rehearsal | 5,000 | 1,527 / 986; 1,506 / 986 | 4,074 / 1,216; 4,073 / 1,116 |
 | `shop`, 2M x 96-d with five scalar fields, 4 shards* | 5,000 | 2,128 / 1,819; 2,104 / 1,857 | 3,960 / 760; 3,959 / 549 |
 | The same | 5,000 | 2,421 / 1,677; 2,390 / 1,605 | 3,958 / 793; 3,958 / 872 |
 | `wide`, 2M x 32-d with 500-byte strings, 2 shards | 2,500 | 1,215 / 737; 1,221 / 635 | 3,976 / 922; 3,976 / 901 |
