@@ -8,7 +8,17 @@
 
 The test showed a second key with that effect. The stored end replaces a slow [copy](../log/chunk-copies.md), but `checkUnacknowledgedChunks` first reads the copy's key to rule out a claim, and that GET waits for the same server.
 
-**Open.** These options were examined by reading, and none was built. An acknowledgement must exclude a successor's fence and reveal a loss. Today that takes the chunk's key *and* its copy's key, so any one stalled key blocks it.
+**Fixed: a stalled stored end.** Chunks of up to 512 KiB did not need it, but a larger one waited for it, and so did every later write. Such a chunk now gets a copy if it is still unacknowledged after 200 ms plus four times the store's latency.
+The rule is unchanged: a copy counts if it has taken its key within 1 s of the chunk. A successor cannot tell a late copy from a slow one, and the readers of 0.6.0 and 0.7.0 do not limit a copy's size (by reading).
+`TestStalledStoredEndStallsNoAppend` stalls the counter for 6 s, and each write then takes under 0.5 s. The other tests in `late_copy_test.go` cover a lost chunk, a claimed key, and a store without a stall.
+`TestChunkIsNotAcknowledgedByItsCopyWhileAnEarlierOneHasNone` now needs a chunk above 16 MiB for its premise. No cluster has run this stall.
+
+**Cost.** Counted from the code: a goroutine per such chunk, which retains its object until the acknowledgement, and no request unless the stored end is late.
+
+A stalled stored end still stalls a log at a chunk above 16 MiB, at one whose copy cannot arrive within that second, and after 512 chunks.
+
+**Open: the chunk's key and its copy's key.** For the copy, no other read can replace that of the claim. A successor can have claimed the sequence and read the stored end before the chunk existed, and create its fence after the chunk is lost. A second read of the chunk does not
+exclude that, and neither does the ownership key, which a successor writes only after its fence. These options were examined by reading, and none was built. An acknowledgement must exclude a successor's fence and reveal a loss. Today that takes the chunk's key *and* its copy's key, so any one stalled key blocks it.
 
 | Option | Verdict |
 | --- | --- |

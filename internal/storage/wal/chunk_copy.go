@@ -16,13 +16,14 @@ import (
 // both, since it equals a late arrival of the owner's PUT. See journal/log/chunk-copies.md.
 
 const (
-	// maxCopiedChunkBytes bounds the bandwidth that copies take. A larger chunk waits for the stored end.
+	// maxCopiedChunkBytes bounds the bandwidth that copies take. A larger chunk waits for the stored end,
+	// or for a late copy.
 	maxCopiedChunkBytes = 512 << 10
 	// maxCopiedChunkCount bounds the acknowledged chunks at or above the stored end. Every release must use this value.
 	maxCopiedChunkCount = 512
 )
 
-// chunkCopy is the PUT of a copy. The term's mutex guards isPending and isStored.
+// chunkCopy is the PUT of a copy. The term's mutex guards isPending, isStored and cancel.
 type chunkCopy struct {
 	isPending, isStored bool
 	// isAbsent is set if no PUT was sent, or the bucket has rejected it for its size. It is valid after finished.
@@ -43,12 +44,7 @@ func (t *term) startCopy(sequence uint64, object []byte) *chunkCopy {
 	}
 	go func() {
 		defer close(started.finished)
-		_, err := t.bucket.store.Put(
-			ctx,
-			catalog.FormatChunkCopyKey(t.bucket.log, sequence),
-			object,
-			objstore.PutOptions{},
-		)
+		err := t.bucket.createCopy(ctx, sequence, object)
 		started.isAbsent = errors.Is(err, objstore.ErrTooLarge)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -57,6 +53,12 @@ func (t *term) startCopy(sequence uint64, object []byte) *chunkCopy {
 		syncutil.Notify(t.chunkWritten)
 	}()
 	return started
+}
+
+// createCopy fails if the key has a claim.
+func (b bucketLog) createCopy(ctx context.Context, sequence uint64, object []byte) error {
+	_, err := b.store.Put(ctx, catalog.FormatChunkCopyKey(b.log, sequence), object, objstore.PutOptions{})
+	return err
 }
 
 // discardCopy deletes the copy of a chunk that the bucket has rejected. Readers could not create that chunk either.

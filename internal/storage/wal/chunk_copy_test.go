@@ -82,7 +82,7 @@ func TestChunkIsNotAcknowledgedByItsCopyWhileAnEarlierOneHasNone(t *testing.T) {
 		owner := c.startOwner("a", Limits{})
 		<-owner.findTerm(testLog).fenceEndStored
 		owner.failPuts(isStoredEndKey, errInjected)
-		large := c.startAppend(strings.Repeat("x", maxCopiedChunkBytes))
+		large := c.startAppend(strings.Repeat("x", maxLateCopyBytes))
 		c.waitForChunk(2)
 		small := c.startAppend("y")
 		time.Sleep(time.Second)

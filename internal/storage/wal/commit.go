@@ -251,6 +251,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	t.pacer.updateInterval(t.config.Clock(), t.admittedCount, t.server.putAverage.getDuration())
 	written := unacknowledgedChunk{sequence, appends, byteCount, t.config.Clock(), copied}
 	t.unacknowledged = append(t.unacknowledged, written)
+	t.scheduleLateCopyLocked(written, object, duration)
 	t.acknowledgeChunksLocked()
 	syncutil.Notify(t.chunkWritten)
 	return nil
