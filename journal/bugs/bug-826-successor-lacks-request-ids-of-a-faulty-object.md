@@ -34,4 +34,6 @@ and the operator had to wait 5 minutes. It now lists those objects, and `--yes` 
 Counting the 5 minutes from the lost chunk's own time would often end the refusal at once, but chunks have no time. A listing's `LastModified` of the next chunk and of the new fence would give one without a new format.
 That was examined, and not built. A chunk that is a second old and one that is an hour old differ only by that wall clock, so a jump of the store's clock would apply a resend twice. It also shortens nothing after a crash under load, when the chunks without a checkpoint are seconds old.
 
+[BUG-2823](bug-2823-refusal-after-lost-request-ids.md) later bounded a chunk's age without a wall clock.
+
 **What remains.** The loss of both copies, and of the one copy that a leader of d58eb88 writes. The requests of a chunk that a repair has replaced with a fence count as new.

@@ -46,7 +46,7 @@ func (t *term) isDecidedWithoutLostIDs(request *appendAttempt) bool {
 
 func (l *resendWindowLoader) beginRefusal() {
 	t := l.term
-	t.logger.Error("refusing writes that may be resends, because request IDs are lost", "duration", ResendWindow,
+	t.logger.Error("refusing writes that may be resends, because request IDs are lost", "max_duration", ResendWindow,
 		"chunks", l.faultySequences[:min(len(l.faultySequences), 8)], "archive_ends", l.corruptArchiveEnds)
 	l.slot = semaphore.NewWeighted(1)
 	t.incompleteLoader.Store(l)
@@ -56,17 +56,35 @@ func (l *resendWindowLoader) beginRefusal() {
 func (l *resendWindowLoader) waitForLostRequestIDs() {
 	t := l.term
 	expiry := t.config.Clock() + ResendWindow
+	var ends *agedEnds
+	var endsReadAt time.Duration
 	for !syncutil.IsClosed(t.resendWindowComplete) && syncutil.Sleep(t.ctx, lostIDsReloadInterval) {
+		if ends == nil {
+			ends, _ = t.readAgedEnds() // The next round repeats it.
+			endsReadAt = t.config.Clock()
+		}
 		if l.slot.Acquire(t.ctx, 1) != nil {
 			return
 		}
-		if t.config.Clock() >= expiry {
+		now := t.config.Clock()
+		if now >= expiry || ends != nil && ends.getMinAge(l.getLostEnd())+now-endsReadAt >= ResendWindow {
 			l.discardLostObjects()
 		} else {
 			_ = l.reloadLostObjects() // The next round repeats it.
 		}
 		l.slot.Release(1)
 	}
+}
+
+// getLostEnd returns the sequence after the newest chunk whose IDs are lost.
+func (l *resendWindowLoader) getLostEnd() (end uint64) {
+	for _, sequence := range l.faultySequences {
+		end = max(end, sequence+1)
+	}
+	for _, archiveEnd := range l.corruptArchiveEnds {
+		end = max(end, archiveEnd)
+	}
+	return end
 }
 
 // repairLostRequestIDs returns the objects with lost IDs that no other remedy replaces, because no shard needs them.
