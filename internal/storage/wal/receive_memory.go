@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,13 @@ import (
 
 // maxUnannouncedBytes is the size of the largest records that an owner receives without a reservation.
 const maxUnannouncedBytes = 256 << 10
+
+// A sender can stall within its message. So one reservation takes at most maxReceivePercent of the limit, and after
+// receiveTimeout it moves to a second limit of the same size, if that has room.
+const (
+	maxReceivePercent = 75
+	receiveTimeout    = time.Second
+)
 
 // errReceiveMemory ends a call of AppendChain before the owner has read it.
 var errReceiveMemory = status.Error(codes.ResourceExhausted, "the log's owner is receiving too many large appends")
@@ -61,14 +69,39 @@ func (s *Server) reserveBeforeReceiving(
 		if byteCount == 0 {
 			return handler(service, ctx, decode, interceptor)
 		}
+		limitBytes := max(s.memoryLimitBytes.Load(), 1)
+		byteCount = min(byteCount, max(limitBytes/100*maxReceivePercent, 1))
 		totalBytes := s.receivedBytes.Add(byteCount)
 		release := sync.OnceFunc(func() { s.receivedBytes.Add(-byteCount) })
 		defer release()
-		// A request above the limit is received alone.
-		if totalBytes > max(s.memoryLimitBytes.Load(), byteCount) {
+		if totalBytes > limitBytes {
 			return refusal, refusalError
 		}
-		return handler(service, context.WithValue(ctx, receiveReleaseKey{}, release), decode, interceptor)
+		decodeWithTimeout := func(message any) error {
+			defer s.watchReception(byteCount, limitBytes)()
+			return decode(message)
+		}
+		return handler(service, context.WithValue(ctx, receiveReleaseKey{}, release), decodeWithTimeout, interceptor)
+	}
+}
+
+// watchReception moves byteCount from receivedBytes to stalledBytes after receiveTimeout. finish moves it back.
+func (s *Server) watchReception(byteCount, limitBytes int64) (finish func()) {
+	isMoved := make(chan bool, 1)
+	timer := time.AfterFunc(receiveTimeout, func() {
+		hasRoom := s.stalledBytes.Add(byteCount) <= limitBytes
+		if hasRoom {
+			s.receivedBytes.Add(-byteCount)
+		} else {
+			s.stalledBytes.Add(-byteCount)
+		}
+		isMoved <- hasRoom
+	})
+	return func() {
+		if !timer.Stop() && <-isMoved {
+			s.receivedBytes.Add(byteCount)
+			s.stalledBytes.Add(-byteCount)
+		}
 	}
 }
 
