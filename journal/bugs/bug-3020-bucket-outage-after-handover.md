@@ -21,6 +21,9 @@ Replacing the predecessor's entry early stays wrong: a new etcd could take over 
 **Tests.** `TestBucketOutageAtAnyStepOfAHandoverStopsNoRead` begins the outage at each of 16 round trips. `TestInheritedKeyRenewsNoLeaseAfterAnotherOwnerHasChangedIt` and `TestNextLogOwnerIsListedBesideItsPredecessorUntilAnOwnerReplacesBoth` check the rules.
 The tester's script, on real processes, passes with both of its triggers.
 
-**Cost.** Three GETs and one PUT per handover. On simulated time, they add nothing to its write stall. Logs that move together retry their swaps of the one list, for at most 500 ms and a probe.
+**Cost.** Three GETs and one PUT per handover. On simulated time, they add nothing to its write stall.
+
+**Logs that move together.** Another independent tester (a model) showed that the window stayed open for 8 or 16 logs, whose swaps of the one list conflicted beyond those 500 ms. A process now joins its concurrent changes of the list in one swap.
+A log enters a batch only after its fence, so a slow fence delays no other log. A slow ownership check delays its batch. `TestLogsThatMoveTogetherShareTheirSwaps` counts two PUTs for 16 logs. The swaps of different processes still conflict.
 
 **Remains.** The window stays open after a crash, where no predecessor answers anyway, and in a handover whose second entry has failed.

@@ -37,42 +37,42 @@ type LogOwnerRegistry struct {
 	self    *seguepb.LogOwner
 	// withdrawalCount increases between the read and the swap that remove this process.
 	withdrawalCount atomic.Uint64
+	batcher         ownerBatcher
 }
 
 // RecordOwner implements wal.OwnerRegistry.
 func (r *LogOwnerRegistry) RecordOwner(
 	ctx context.Context, log uint32, checkOwnership func(context.Context) error,
 ) (isRecorded func() bool, err error) {
-	return r.addEntry(ctx, func(owners map[uint32]*seguepb.LogOwner) error {
+	return r.addEntry(ctx, &ownerChange{check: checkOwnership, apply: func(owners map[uint32]*seguepb.LogOwner) error {
 		owners[log] = r.self
 		delete(owners, log|successorEntryBit)
-		return checkOwnership(ctx)
-	})
+		return nil
+	}})
 }
 
 // RecordSuccessor implements wal.OwnerRegistry.
 func (r *LogOwnerRegistry) RecordSuccessor(
 	ctx context.Context, log uint32, waitForFence func(context.Context) error,
 ) (isRecorded func() bool, err error) {
-	return r.addEntry(ctx, func(owners map[uint32]*seguepb.LogOwner) error {
+	addSuccessor := func(owners map[uint32]*seguepb.LogOwner) error {
 		// That process may still renew a lease.
 		if listed := owners[log|successorEntryBit]; listed != nil && !proto.Equal(listed, r.self) {
 			return errOtherSuccessor
 		}
 		owners[log|successorEntryBit] = r.self
-		return waitForFence(ctx)
-	})
+		return nil
+	}
+	return r.addEntry(ctx, &ownerChange{waitUntilReady: waitForFence, apply: addSuccessor})
 }
 
 // addEntry writes an equal entry too, so that a withdrawal that has read it before fails its swap.
-func (r *LogOwnerRegistry) addEntry(
-	ctx context.Context, mutate func(map[uint32]*seguepb.LogOwner) error,
-) (isRecorded func() bool, err error) {
+func (r *LogOwnerRegistry) addEntry(ctx context.Context, change *ownerChange) (isRecorded func() bool, err error) {
 	if catalog.HasOpenEtcdClaim(r.keeper.GetCluster()) {
 		return nil, errEtcdClaimed
 	}
 	withdrawalCount, etcdID := r.withdrawalCount.Load(), r.keeper.GetCluster().GetEtcdId()
-	_, err = r.catalog.UpdateLogOwners(ctx, mutate)
+	err = r.batcher.applyChange(ctx, r.catalog, change)
 	if err == nil {
 		// These run together, because only the bucket renews the lease until both have ended.
 		var group errgroup.Group

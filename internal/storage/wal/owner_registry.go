@@ -19,8 +19,8 @@ type OwnerRegistry interface {
 	RecordOwner(
 		ctx context.Context, log uint32, checkOwnership func(context.Context) error,
 	) (isRecorded func() bool, err error)
-	// RecordSuccessor lists this process beside the log's owner, until the next RecordOwner. waitForFence runs between
-	// the read and the swap, so the checkOwnership of an earlier owner that has read the entry fails.
+	// RecordSuccessor lists this process beside the log's owner, until the next RecordOwner. waitForFence returns
+	// before the swap, so the checkOwnership of an earlier owner that has read the entry fails.
 	RecordSuccessor(
 		ctx context.Context, log uint32, waitForFence func(context.Context) error,
 	) (isRecorded func() bool, err error)
