@@ -11,3 +11,4 @@
 **Cost.** One more reading of the clock per disk wait. A pause of the process during a wait overstates the cost until further reads have finished.
 
 **Remaining.** The disk's capacity is unchanged: each shard still reads the output values of its own hits, of which the proxy keeps a third. A second round of calls was not built. The scenario was not run again, and no run has used a control group's limit.
+`TestKnownBugEachShardReadsOutputValuesThatTheMergeDiscards` is an expected failure.

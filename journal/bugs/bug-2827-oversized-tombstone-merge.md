@@ -12,3 +12,6 @@ That is too high for a first attempt, which it would keep from filtering.
 **Test.** `TestFailedTombstoneMergeIsPlannedAgainWithKeysThatFitIntoOneFile`. No cluster has run such a merge.
 
 **Cost.** An oversized merge still fails once.
+
+**Still open under this ID.** A write that is slower than its [reservation](bug-316-starved-delete.md) can starve. A longer reservation would let a dead proxy block its keys as long. No fix was tried.
+`TestKnownBugWritesOfItsKeyStarveAVerySlowWrite` is an expected failure.

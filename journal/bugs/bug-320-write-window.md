@@ -52,3 +52,15 @@ must wait for every earlier write.
 
 **Left to try.** Chunks are acknowledged in order, so a small write can pass a large chunk only at an earlier sequence. The owner could upload the parts of a large chunk for a sequence k ahead, commit small chunks meanwhile, pad the unused sequences, and then complete the upload.
 That divides the wait by k + 1, and costs up to k round trips per large chunk. It needs a store interface for staged uploads, and was not built.
+
+**A second limit, not applied.** [This patch](bug-320-chunk-limit.patch) limits a chunk to 1 s of the measured bandwidth while small writes wait. It lifts the limit if that costs a tenth of the bandwidth, and measures again after a minute.
+Its `TestMeasureChunkLimit` runs a simulated log for 2 minutes, with large writers in a loop and one small writer. Each cell has the figure without the limit, and then with it. No cluster has run it.
+
+| Store, MiB/s | Large writes | Median small write, s | Longest, s | Throughput, MiB/s |
+| --- | --- | --- | --- | --- |
+| 8 | 12 of 13 MiB | 6.5, 1.6 | 6.5, 6.5 | 8.0, 8.0 |
+| 20 | 64 of 3 MiB | 3.2, 0.9 | 3.3, 3.3 | 20.0, 20.0 |
+| 20 and 7, alternating every 5 s | 64 of 3 MiB | 9.0, 3.3 | 9.0, 9.0 | 8.7, 8.8 |
+| 5 per connection, 10 in all | 12 of 13 MiB | 5.2, 2.6 | 5.2, 5.2 | 9.9, 7.5 |
+
+The longest wait is unchanged, because only a chunk of full size shows whether a smaller one loses bandwidth. The last row also repeats BUG-850, with a quarter less throughput. By reading, the limit can begin at a single request, which has measured only one connection.
