@@ -14,3 +14,5 @@ A plain expiry would have removed the bound on a slow link, where every large me
 **Cost.** A timer per large append. Slow senders can hold twice the limit, and an oversized append is now received beside a quarter of it.
 
 **Remains.** Several appends of a paused proxy can refuse others for 1 s. Two paused proxies can fill both limits.
+
+**Result.** In one run each of the tester's script, 71 of 136 writes were refused before, and none of 135 after.

@@ -36,4 +36,4 @@ Every upsert succeeded in each run. The last column was not kept, because [small
 **Tests.** `TestFlushWaitsOnlyIfRunningFlushesLeaveNoMemory`, `TestGatheredColumnIsAllocatedOnce`, `TestOwnerReservesLargeAppendsBeforeItReceivesThem`.
 
 **Cost.** Flushes with more than 77 MiB of records in total run in turn on a node of 1 GiB, and with more than 1.3 GiB on one of 16 GiB. Backpressure can last that much longer. Throughput was not measured.
-A proxy that pauses while it sends a large append keeps its reservation until that attempt's timeout. One before 0.8.0 announces nothing.
+A proxy that pauses while it sends a large append [moves to a second limit](bug-3590-paused-proxy-keeps-receive-memory.md). One before 0.8.0 announces nothing.

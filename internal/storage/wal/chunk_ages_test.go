@@ -25,6 +25,12 @@ func (c *testCluster) startOwnerAfterAgedLoss(loss lossCase, age time.Duration) 
 	c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, 8))
 }
 
+func skipLongSimulation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("minutes of simulated time are slow with the race detector")
+	}
+}
+
 func TestLossOfExpiredRequestIDsRefusesNoWrite(t *testing.T) {
 	for name, loss := range lossCases {
 		t.Run(name, func(t *testing.T) {
@@ -38,6 +44,7 @@ func TestLossOfExpiredRequestIDsRefusesNoWrite(t *testing.T) {
 }
 
 func TestRefusalLastsUntilTheLostRequestIDsHaveExpired(t *testing.T) {
+	skipLongSimulation(t)
 	const age = 4*time.Minute + 10*time.Second
 	for name, loss := range lossCases {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +60,7 @@ func TestRefusalLastsUntilTheLostRequestIDsHaveExpired(t *testing.T) {
 }
 
 func TestExpiredLossDoesNotShortenTheRefusalForARecentOne(t *testing.T) {
+	skipLongSimulation(t)
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		c.appendNumberedRequests(8)
@@ -71,6 +79,7 @@ func TestExpiredLossDoesNotShortenTheRefusalForARecentOne(t *testing.T) {
 }
 
 func TestIdleLogStopsStoringAgedEnds(t *testing.T) {
+	skipLongSimulation(t)
 	runCluster(t, func(c *testCluster) {
 		owner := c.startOwner("a", Limits{})
 		c.appendValues("x")
