@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,8 @@ func TestCancellationStopsOnlyTheReadWithItsID(t *testing.T) {
 		for canceledID, expected := range map[uint64]seguepb.ReadError{
 			7: seguepb.ReadError_READ_ERROR_CANCELED, 8: seguepb.ReadError_READ_ERROR_NONE,
 		} {
+			// The worker of the previous read could otherwise execute count before the admission of the next frame.
+			synctest.Wait()
 			response := f.sendRequests(count, &seguepb.ReadRequest{RequestId: canceledID, Cancel: true})
 			require.Equal(t, expected, response.GetError())
 		}
