@@ -13,8 +13,8 @@ import (
 	"github.com/segue-db/segue/internal/dev/localcluster"
 )
 
-// nodeActionTimeout covers the 10 minutes for which a search iterator can delay a drain permit.
-const nodeActionTimeout = 11 * time.Minute
+// nodeActionTimeout covers the 10 minutes for which search iterators can delay a drain permit, and as many after its grant.
+const nodeActionTimeout = 21 * time.Minute
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
