@@ -68,6 +68,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Removals are ordered with a replica's log](search/removal-order.md)
 - [Retained views belong to the node](search/retained-views.md)
 - [A replica departs only when its views are on one that stays](search/departing-replicas.md)
+- [A first page is announced to the replica that will copy its view](search/announced-first-pages.md)
 - [Sampling query vectors for audits](search/audit-sampling.md)
 - [The first traffic on a cold cluster](search/cold-traffic.md)
 - [What a query node keeps on the heap for a row](search/memory-per-row.md)

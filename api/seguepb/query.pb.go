@@ -567,9 +567,12 @@ type Iteration struct {
 	// builds, and ignores the later values. It needs the feature retained_views; without it, ReadRequest.filter has the bound.
 	ExpiryBoundUnixMs *int64 `protobuf:"varint,4,opt,name=expiry_bound_unix_ms,json=expiryBoundUnixMs,proto3,oneof" json:"expiry_bound_unix_ms,omitempty"`
 	// The client has had its last page, so the views need not delay a restart. It needs the feature retained_views.
-	IsFinished    bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFinished bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// The request is a count, and no page: another replica is about to answer the first page. Until the copy of that page's
+	// view arrives, the node retains each view that a load replaces. It needs the feature announced_iterations.
+	IsAnnouncement bool `protobuf:"varint,6,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Iteration) Reset() {
@@ -633,6 +636,13 @@ func (x *Iteration) GetExpiryBoundUnixMs() int64 {
 func (x *Iteration) GetIsFinished() bool {
 	if x != nil {
 		return x.IsFinished
+	}
+	return false
+}
+
+func (x *Iteration) GetIsAnnouncement() bool {
+	if x != nil {
+		return x.IsAnnouncement
 	}
 	return false
 }
@@ -1506,14 +1516,15 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12)\n" +
 	"\x06values\x18\x03 \x01(\v2\x11.segue.ColumnDataR\x06values\x12!\n" +
-	"\fvalue_counts\x18\x04 \x03(\rR\vvalueCounts\"\xe2\x01\n" +
+	"\fvalue_counts\x18\x04 \x03(\rR\vvalueCounts\"\x8b\x02\n" +
 	"\tIteration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06filter\x18\x02 \x01(\v2\x11.segue.ExpressionR\x06filter\x12*\n" +
 	"\x05views\x18\x03 \x03(\v2\x14.segue.IterationViewR\x05views\x124\n" +
 	"\x14expiry_bound_unix_ms\x18\x04 \x01(\x03H\x00R\x11expiryBoundUnixMs\x88\x01\x01\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
-	"isFinishedB\x17\n" +
+	"isFinished\x12'\n" +
+	"\x0fis_announcement\x18\x06 \x01(\bR\x0eisAnnouncementB\x17\n" +
 	"\x15_expiry_bound_unix_ms\"\xf1\x02\n" +
 	"\rIterationView\x12\x1d\n" +
 	"\n" +

@@ -1,18 +1,13 @@
 # BUG-3541: one crash expires an iterator whose copy has failed
 
-**Finder.** The tester (a model) of [BUG-3540](bug-3540-failed-copy-lets-restart-expire-iterator.md). It is open.
+**Finder.** The tester (a model) of [BUG-3540](bug-3540-failed-copy-lets-restart-expire-iterator.md).
 
 **Symptom.** A flush fell inside the first pages of 24 search iterators, and one replica was then killed. Between 3 and 7 expired.
 
 **Cause.** The peer builds its copy after every shard has answered the first page. By then the flush has dropped rows of the view.
 
-**Options.** None was built.
+**Fix.** The proxy announces the first page to that peer, which keeps each view that a load replaces until the copy arrives, and restores the copy from one of them.
+See [announced first pages](../search/announced-first-pages.md), also for the cost. [BUG-3545](bug-3545-lagging-replica-cannot-copy-a-view.md) is what remains.
 
-| Option | Limit |
-| --- | --- |
-| Send each shard's copy at that shard's answer | It covers a pause of another shard, and no slow scan. |
-| The peer retains its own view when the first page is sent | That view can precede the first page's, which then cannot be restored from it. |
-| Await the copy, and repeat the first page after a mismatch | Each first page waits for the peer, and one that is longer than the flush interval never succeeds. |
-| Announce the first page to the peer, which keeps its last view before each flush until the copy arrives | It looks complete, and needs a new request and a hook in the replica's load. |
-
-**Test.** `TestKnownBugFlushDuringAFirstPageLeavesOneReplicaWithItsView`.
+**Tests.** `TestAnnouncedFirstPageIsRestoredAfterFlushes`, `TestAnnouncementRetainsTheViewThatALoadReplaces` and `TestFirstPageIsAnnouncedToTheReplicaOfItsCopyBeforeItsAnswer`.
+The bounds have `TestAnnouncementWithoutACopyExpires`, `TestAnnouncementEvictsNoViewOfAnIterator` and `TestUnansweredAnnouncementsAreBoundedAndDelayNoFirstPage`.

@@ -64,6 +64,8 @@ const (
 	PartialFlushes
 	// DifficultEfforts is the field Search.difficult_efforts, and a proxy's class for each difficulty range.
 	DifficultEfforts
+	// AnnouncedIterations is the field Iteration.is_announcement.
+	AnnouncedIterations
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -108,6 +110,7 @@ var definitions = []struct {
 	{ReadShift, "read_shift", 0},
 	{PartialFlushes, "partial_flushes", 0},
 	{DifficultEfforts, "difficult_efforts", 0},
+	{AnnouncedIterations, "announced_iterations", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -40,7 +40,7 @@ func Execute(ctx context.Context, views []*shard.View, request *seguepb.ReadRequ
 	}
 	err := filecache.RunGuarded(func() error {
 		switch {
-		case request.GetIteration() != nil:
+		case request.GetIteration() != nil && !request.GetIteration().GetIsAnnouncement():
 			response = executeIteration(ctx, views, request)
 		case request.GetViewPin() != nil:
 			response = executePinned(ctx, views, request)

@@ -592,6 +592,7 @@ func (l *loader) trySwap(mustSwap bool) (bool, error) {
 			return false, err
 		}
 		l.next.endSequence = max(l.next.endSequence, current.endSequence)
+		l.config.Views.retainReplacedView(current)
 		defer current.Release()
 	}
 	l.state, l.isSwapped = l.next, true

@@ -22,10 +22,12 @@ type viewKey struct {
 	IterationKey
 	collectionID uint64
 	isPin        bool
+	// isAnnouncement implies isPin. See AnnounceIteration.
+	isAnnouncement bool
 }
 
 func (v *View) makeViewKey(key IterationKey, isPin bool) viewKey {
-	return viewKey{key, v.replica.config.CollectionID, isPin}
+	return viewKey{IterationKey: key, collectionID: v.replica.config.CollectionID, isPin: isPin}
 }
 
 // retainedView holds a reference to its view.
@@ -178,6 +180,12 @@ func (c *ViewCache) applyLimitsLocked(limitBytes int, keepsLatest bool) (heapByt
 	entries := slices.DeleteFunc(c.listEntriesLocked(), func(entry *retainedView) bool {
 		return entry.key.isPin && time.Since(entry.startTime) < iterationSweepPeriod
 	})
+	// The views of announcements get only the capacity that the others leave.
+	announced := slices.DeleteFunc(slices.Clone(entries), func(entry *retainedView) bool {
+		return !entry.key.isAnnouncement
+	})
+	entries = slices.DeleteFunc(entries, func(entry *retainedView) bool { return entry.key.isAnnouncement })
+	entries = append(entries, announced...)
 	counter, isMeasured := usageCounter{countedBytes: map[any]int{}}, map[uint64]bool{}
 	limit := usage{limitBytes, minRetainedBytes, maxRetainedFileCount}
 	for _, entry := range entries {
@@ -196,7 +204,7 @@ func (c *ViewCache) applyLimitsLocked(limitBytes int, keepsLatest bool) (heapByt
 	for _, entry := range entries {
 		added := counter.measureView(entry.View)
 		// A view of the current files and rows is not worth an iterator's expiry during a shortage.
-		isExempt := keepsLatest && entry.key == entries[0].key ||
+		isExempt := keepsLatest && entry.key == entries[0].key && !entry.key.isAnnouncement ||
 			!keepsLatest && added.heapBytes == getOverheadBytes(entry.View)
 		if !isExempt && total.wouldExceed(added, limit) {
 			c.evictLocked(entry)

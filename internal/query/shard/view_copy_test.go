@@ -3,6 +3,7 @@ package shard_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,11 +31,14 @@ func TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows(t *testing.T) {
 	}
 }
 
-// The proxy sends the copy after every shard has answered the first page.
-func TestKnownBugFlushDuringAFirstPageLeavesOneReplicaWithItsView(t *testing.T) {
+// The second replica loads the flush before it has read the log up to the first page, and so never has that state.
+func TestKnownBugReplicaThatLagsAFlushBehindAFirstPageCannotCopyItsView(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	second := c.loadLatest(wholeRange)
-	first := c.executePage(&seguepb.Iteration{Id: 1}, 0, "", replica)
+	second.AnnounceIteration(1, time.Minute)
+	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
+	c.applyLog(replica, c.getEndSequence())
+	first := c.executePage(&seguepb.Iteration{Id: 1, ExpiryBoundUnixMs: new(int64(0))}, 0, "", replica)
 	c.writeChunk(testWrite{record.Upsert, makeKeyRange(0, 10)})
 	c.flushLog(c.getEndSequence())
 	c.compactSegments(c.getEndSequence(), func() bool { return true })
@@ -44,5 +48,5 @@ func TestKnownBugFlushDuringAFirstPageLeavesOneReplicaWithItsView(t *testing.T) 
 	if c.executePage(iteration, feature.IterationRestore, "", second).GetFingerprint() != first.GetFingerprint() {
 		violation = errors.New("the copy lacks rows of the first page, so one crash expires the iterator")
 	}
-	knownbug.ExpectFailure(t, "BUG-3541", violation)
+	knownbug.ExpectFailure(t, "BUG-3545", violation)
 }

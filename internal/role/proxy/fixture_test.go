@@ -97,6 +97,10 @@ type mockNode struct {
 	requestCount atomic.Int64
 	canceledID   atomic.Uint64
 	lastRequest  atomic.Pointer[seguepb.ReadRequest]
+	// lastAnnouncement is set instead of the other fields. No hook runs for an announcement.
+	dropsAnnouncements atomic.Bool
+	lastAnnouncement   atomic.Pointer[seguepb.ReadRequest]
+	announcementCount  atomic.Int64
 	// connection is the latest with a request.
 	connection atomic.Pointer[framed.Conn]
 }
@@ -136,6 +140,15 @@ func (n *mockNode) serveReads(_ context.Context, connection *framed.Conn) error 
 			}
 			if request.GetCancel() {
 				n.canceledID.Store(request.GetRequestId())
+				continue
+			}
+			if request.GetIteration().GetIsAnnouncement() {
+				n.lastAnnouncement.Store(request)
+				n.announcementCount.Add(1)
+				if !n.dropsAnnouncements.Load() &&
+					connection.QueueFrame((*readcodec.Response)(computeResponse(request))) == nil {
+					connection.Flush()
+				}
 				continue
 			}
 			n.lastRequest.Store(request)

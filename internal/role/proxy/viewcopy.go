@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,11 +16,42 @@ import (
 // A restarted query node cannot restore the view of a search iterator once a flush or a compaction has dropped one of
 // its rows. So a second replica retains that view too.
 
-// Renewals in progress may have 1/viewRenewalDivisor of Config.MaxConcurrentReads. Further ones are skipped.
+// Renewals in progress may have 1/viewRenewalDivisor of Config.MaxConcurrentReads, and so may announcements. Further
+// ones are skipped.
 const viewRenewalDivisor = 32
 
 // viewCopyMetrics are not exported, because no client waits for a copy.
 var viewCopyMetrics = newMetrics(nil)
+
+// announceFirstPage makes the second replica of each shard keep the rows that a flush drops before startViewCopy. It does
+// not wait either. pageContext is that of the first page, whose timeout bounds the retention.
+func (r *reader) announceFirstPage(pageContext context.Context, collection *milvusapi.Collection, iterationID uint64) {
+	target, err := r.router.findRoute(collection)
+	if err != nil || !target.hasSecondReplica() || !target.hasFeatures(feature.AnnouncedIterations) ||
+		!r.announcements.TryAcquire(1) {
+		return
+	}
+	plan := planRead(collection, milvusapi.ReadOptions{}, 1)
+	plan.isCount, plan.isViewCopy, plan.requiredFeatures = true, true, feature.AnnouncedIterations
+	plan.iteration = &seguepb.Iteration{Id: iterationID, IsAnnouncement: true}
+	deadline, hasDeadline := pageContext.Deadline()
+	if !hasDeadline {
+		deadline = time.Now().Add(r.config.ReadTimeout)
+	}
+	go func() {
+		defer r.announcements.Release(1)
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		defer cancel()
+		_ = r.executeRead(ctx, collection, &plan, &viewCopyMetrics.count, func([]*call) {})
+	}()
+}
+
+// hasSecondReplica reports whether any shard has several nodes.
+func (r *route) hasSecondReplica() bool {
+	return slices.ContainsFunc(r.collection.GetShards(), func(shard *seguepb.ShardRoute) bool {
+		return len(shard.GetAddresses()) > 1
+	})
+}
 
 // startViewCopy makes a second replica of each shard retain views, which have answered the page of plan. It does
 // not wait, so that a paused replica delays no iterator. After a failure, only the first replica has the view.
@@ -42,7 +74,7 @@ func (r *reader) startViewCopy(collection *milvusapi.Collection, plan readPlan, 
 	if needsConfirmation || !isContinuation && !slices.EqualFunc(collection.GetShards(), shards, hasSameAddresses) {
 		r.sendViewRequest(collection, plan, views)
 	}
-	if slices.ContainsFunc(shards, func(shard *seguepb.ShardRoute) bool { return len(shard.GetAddresses()) > 1 }) {
+	if target.hasSecondReplica() {
 		plan.isViewCopy = true
 		r.sendViewRequest(collection, plan, views)
 	}

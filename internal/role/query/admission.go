@@ -36,6 +36,12 @@ func (c *component) admitRead(r *read, now time.Duration) (isRefused bool) {
 		}
 		r.replicas = append(r.replicas, held)
 	}
+	if iteration := r.request.GetIteration(); iteration.GetIsAnnouncement() {
+		// A load could replace the view while the request is queued.
+		for _, held := range r.replicas {
+			held.shard.AnnounceIteration(iteration.GetId(), r.deadline-now)
+		}
+	}
 	r.resetTask()
 	if r.request.GetStrong() && !r.hasAppliedReadIndexes() {
 		return c.startStrongRead(r)
