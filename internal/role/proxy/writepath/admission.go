@@ -12,16 +12,20 @@ const (
 	// writes in progress.
 	maxSmallWriteBytes = 256 << 10
 	maxBypassBytes     = 8 << 20
+	// Such writes may take 1/smallHeadroomDivisor of the memory limit even if larger ones have filled it.
+	smallHeadroomDivisor = 32
 )
 
 var errWritesQueueing = fmt.Errorf("%w: earlier writes are queueing; retry after a backoff", errWriteOverload)
 
 // writeAdmission admits or refuses each write at once (journal/bugs/bug-663-write-window-refuses-bursts.md).
 type writeAdmission struct {
-	// inFlightBytes exceeds maxBytes by less than one write.
+	// inFlightBytes exceeds maxBytes by less than one write, plus the headroom of small writes.
 	inFlightBytes atomic.Int64
-	maxBytes      int64
-	queue         writeQueue
+	// smallBytes is the part of inFlightBytes in writes of up to maxSmallWriteBytes.
+	smallBytes atomic.Int64
+	maxBytes   int64
+	queue      writeQueue
 	// creationTime is the origin of the times in queue.
 	creationTime time.Time
 	// queuedBytes is the size of the writes in queue.
@@ -58,9 +62,15 @@ func (a *writeAdmission) runWrite(collectionID uint64, byteCount int, write func
 
 // runUnqueued is runWrite with only the limit of memory. The write's duration does not count as a sign of overload.
 func (a *writeAdmission) runUnqueued(byteCount int, write func() error) error {
+	hasHeadroom := false
+	if byteCount <= maxSmallWriteBytes {
+		defer a.smallBytes.Add(-int64(byteCount))
+		hasHeadroom = a.smallBytes.Add(int64(byteCount)) <= a.maxBytes/smallHeadroomDivisor
+	}
 	// The write's own size is no condition, or a steady load of small ones would refuse a large one for ever.
 	defer a.inFlightBytes.Add(-int64(byteCount))
-	if earlierBytes := a.inFlightBytes.Add(int64(byteCount)) - int64(byteCount); earlierBytes >= a.maxBytes {
+	earlierBytes := a.inFlightBytes.Add(int64(byteCount)) - int64(byteCount)
+	if earlierBytes >= a.maxBytes && !hasHeadroom {
 		return fmt.Errorf("%w: the proxy is at its limit of %d bytes of concurrent writes",
 			errWriteOverload, a.maxBytes)
 	}

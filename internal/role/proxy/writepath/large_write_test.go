@@ -19,3 +19,16 @@ func TestSmallWritesDoNotStarveOneAboveTheLimit(t *testing.T) {
 	require.True(t, hasRun)
 	require.Zero(t, admission.inFlightBytes.Load())
 }
+
+func TestLargeWritesLeaveHeadroomForSmallOnes(t *testing.T) {
+	const maxBytes = smallHeadroomDivisor * maxSmallWriteBytes
+	admission, succeed := newWriteAdmission(maxBytes), func() error { return nil }
+	require.NoError(t, admission.runUnqueued(maxBytes, func() error {
+		require.ErrorIs(t, admission.runUnqueued(maxSmallWriteBytes+1, succeed), errWriteOverload)
+		return admission.runUnqueued(maxSmallWriteBytes, func() error {
+			require.ErrorIs(t, admission.runUnqueued(1, succeed), errWriteOverload)
+			return nil
+		})
+	}))
+	require.Zero(t, admission.inFlightBytes.Load()+admission.smallBytes.Load())
+}

@@ -196,9 +196,11 @@ func TestWriteAboveTheByteLimitIsRefusedBeforeItIsLogged(t *testing.T) {
 	logs := &memoryLogs{}
 	w := newTestWriter(logs, 1)
 	w.admission.inFlightBytes.Add(int64(w.config.MaxWriteBytes))
+	w.admission.smallBytes.Add(int64(w.config.MaxWriteBytes))
 	assert.ErrorIs(t, writeMutation(t, w, writetest.MakeCollection(1)), milvusapi.ErrUnavailable)
 	assert.Empty(t, logs.records[0])
 	w.admission.inFlightBytes.Add(-int64(w.config.MaxWriteBytes))
+	w.admission.smallBytes.Add(-int64(w.config.MaxWriteBytes))
 	assert.NoError(t, writeMutation(t, w, writetest.MakeCollection(1)))
 }
 
