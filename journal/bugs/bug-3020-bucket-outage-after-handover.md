@@ -29,5 +29,5 @@ A log enters a batch only after its fence, so a slow fence delays no other log. 
 **Remains.** The window stays open after a crash, where no predecessor answers anyway, and in a handover whose second entry has failed.
 
 With requests of 30 to 120 ms and 16 moving logs, the tester's three trials stopped the reads of 2, 3 and 5 logs before the batches, and of none with them. With 8 logs, those counts were 1, 0 and 0, and then none.
-On a store of 100 to 400 ms, the tester saw the fault with 4 logs, before the batches. A batch can exceed the 500 ms there too. `TestKnownBugBucketOutageAfterAHandoverWithASlowRecordStopsReads` is an expected failure.
+On a store of 100 to 400 ms, the tester saw the fault with 4 logs, before the batches. Three such trials passed with them, but the wait still ends after 500 ms and a probe. `TestKnownBugBucketOutageAfterAHandoverWithASlowRecordStopsReads` is an expected failure.
 A longer wait would prolong the write stall of such a handover, and was not tried.

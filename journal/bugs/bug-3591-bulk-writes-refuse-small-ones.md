@@ -11,3 +11,5 @@
 **Test.** `TestLargeWritesLeaveHeadroomForSmallOnes`.
 
 **Cost.** Two atomic additions per small write, and 3% more memory for writes.
+
+**Result.** In one run each of the tester's script, 140 of 192 small writes were refused before, and none of 180 after.
