@@ -42,7 +42,11 @@ func (p repairPreview) storePlan(plan []*seguepb.Damage) error {
 	if err := os.MkdirAll(filepath.Dir(string(p)), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(string(p), data, 0o600)
+	if err = os.WriteFile(string(p), data, 0o600); err != nil {
+		// An empty file is a plan without a loss.
+		p.removePlan()
+	}
+	return err
 }
 
 // removePlan follows a complete repair. A plan that remains only causes a refusal.
@@ -52,7 +56,8 @@ func (p repairPreview) removePlan() { _ = os.Remove(string(p)) }
 // the consent to any.
 func (p repairPreview) checkPlan(plan []*seguepb.Damage) error {
 	data, err := os.ReadFile(string(p))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+	// An account cannot have stored a plan where it has no permission.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrPermission) {
 		return nil
 	}
 	previewed := &seguepb.RepairResult{}

@@ -124,3 +124,12 @@ func TestRepairReplacesAnUnreadablePreviewAndAppliesNothing(t *testing.T) {
 	_, err = runRepairCommand(t, service, preview, true)
 	require.NoError(t, err)
 }
+
+func TestFailedWriteOfAPlanLeavesNoFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "plan")
+	require.NoError(t, os.Symlink("/dev/full", path))
+	plan := []*seguepb.Damage{{Key: "segment", LosesData: true}}
+	require.Error(t, repairPreview(path).storePlan(plan))
+	require.NoFileExists(t, path)
+	require.NoError(t, repairPreview(path).checkPlan(plan))
+}

@@ -14,4 +14,5 @@ The wrong copy also did not count as rebuilt.
 `TestSilentFallbackIsAwaitedAndThenCountsAsAFailedCall` and `TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows`.
 
 **Regression, never released.** An independent tester (a model) of the fix killed the only other replica while a granted permit waited for a view. The permit was delivered 23 to 57 s later, and every search failed. A bucket outage did not stop it either.
-The wait had grown from a second to 10 minutes, and nothing checked the grant's conditions again. The loss of a peer now revokes such a permit, and its delivery needs a new test of etcd and the bucket (`TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure`).
+The wait had grown from a second to 10 minutes, and nothing checked the grant's conditions again. The first correction watched only the peer's process, and the tester passed it by a crash together with the leader, a cut between the proxy and the peer, and a peer without the bucket.
+Each pass now applies the grant's own rules for replicas to such a permit, and its delivery needs a new test of etcd and the bucket (`TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure`).

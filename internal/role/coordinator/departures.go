@@ -58,14 +58,6 @@ func (s *scheduler) updateDeparturesLocked(previous placement.Replicas, shards [
 			if !isFound {
 				current = departure{peerIDs: peerIDs, startTime: now, revision: s.revision}
 			}
-			if permit := &s.nodes[id].permit; permit.IsGranted() && s.hasLostPeerLocked(current, shard.Key) {
-				s.logger.Warn("revoking a drain permit, since another replica no longer serves", "node_id", id)
-				permit.Revoke()
-				s.requestPass()
-				if !slices.Contains(droppedIDs, id) {
-					continue
-				}
-			}
 			s.advanceDepartureLocked(&current, s.nodes[id], appliedRevision, now)
 			if !current.reportTime.IsZero() && s.hasLastViewLocked(key, current, peerIDs, now) {
 				current.blocker = placement.DescribeViewBlocker(shard.Key)
@@ -81,14 +73,6 @@ func (s *scheduler) updateDeparturesLocked(previous placement.Replicas, shards [
 		}
 	}
 	s.departures = departures
-}
-
-// hasLostPeerLocked reports whether a replica that was to stay has failed since the start of current.
-func (s *scheduler) hasLostPeerLocked(current departure, shard placement.ShardKey) bool {
-	return slices.ContainsFunc(current.peerIDs, func(peerID string) bool {
-		peer := s.nodes[peerID]
-		return peer == nil || !peer.permit.IsGranted() && (!peer.live || !peer.serving[shard])
-	})
 }
 
 // isDroppedLocked reports whether the replica of shard on the node with id is to end. An earlier plan's decision holds
@@ -152,6 +136,22 @@ func (s *scheduler) postponeRestartLocked(node *nodeState, shard *placement.Shar
 	default:
 		// Config.RestartTimeout counts from the end of the wait.
 		node.permit.Postpone(now)
+	}
+}
+
+// reviewPostponedPermitsLocked revokes each permit that has waited for a view, if the other replicas would no longer
+// allow its grant.
+func (s *scheduler) reviewPostponedPermitsLocked(nodes []placement.Node, shards []placement.Shard) {
+	for index := range nodes {
+		permit := &s.nodes[nodes[index].ID].permit
+		if !permit.IsPostponed() || permit.IsDelivered() || !nodes[index].Live {
+			continue
+		}
+		if blocker := placement.ReviewPermit(nodes, index, shards, s.replicas); blocker != "" {
+			s.logger.Warn("revoking a drain permit", "node_id", nodes[index].ID, "blocker", blocker)
+			permit.Revoke()
+			nodes[index].Permitted = false
+		}
 	}
 }
 

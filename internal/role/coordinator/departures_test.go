@@ -116,6 +116,11 @@ func TestDepartingReplicaKeepsItsLastViewThroughASplit(t *testing.T) {
 func TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure(t *testing.T) {
 	for name, injectFault := range map[string]func(c *testCluster){
 		"the peer has crashed": func(c *testCluster) { c.stopNode("query-1") },
+		"the peer has lost the bucket": func(c *testCluster) {
+			c.runLocked(func() {
+				c.nodes["query-1"].extendReport = func(report *seguepb.NodeReport) { report.BucketError = new("refused") }
+			})
+		},
 		"the bucket refuses writes": func(c *testCluster) {
 			c.nodes[c.leaderID].bucket.SetInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 				if request.Method == "PUT" {
@@ -142,6 +147,7 @@ func TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure(t *testing.T) {
 				if c.nodes[c.leaderID].bucket.SetInterceptor(nil); name == "the peer has crashed" {
 					c.startNode("query-1", 1, node.CapabilityQuery)
 				}
+				c.runLocked(func() { c.nodes["query-1"].extendReport = nil })
 				c.waitUntil("the permit", func() bool { return c.getDirective("query-0").GetDrainPermitted() })
 			})
 		})
