@@ -190,3 +190,4 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Synthetic vectors](measurements/synthetic-dataset.md)
 - [What makes the worst window](measurements/worst-window.md)
 - [What the fixes of 0.7.0 cost the main job](measurements/cost-of-fixes-in-0.7.0.md)
+- [What the fixes of 0.8.0 cost the main job](measurements/cost-of-fixes-in-0.8.0.md)

@@ -54,7 +54,7 @@ We had guessed that a high difficulty is rare among ordinary queries. Queries ou
 | Query nodes | 760, 755, 672 | 800, 759, 687 |
 | Proxies | 593, 617, 587 | 601, 626, 592 |
 
-That is 1 to 3% more. An earlier pair ran one after the other, under different loads of the host, and had 1,359 and 1,615. The full size was not measured.
+That is 1 to 3% more. An earlier pair ran one after the other, under different loads of the host, and had 1,359 and 1,615. At [full size](../measurements/cost-of-fixes-in-0.8.0.md), the first half minute of traffic costs more.
 
 **A fault of the first version.** It assumed that the sampler returns distinct indexes, but two windows can select one vector. Both proxies of one benchmark run ended after 2 s. Their logs were not kept; a test of that input panicked.
 
