@@ -245,7 +245,32 @@ The changes were chosen on seeds 1 to 40, and the last of them on the others too
 | `TestStallOrBurstOfSecondsRefusesNoRead` | 3 | 2 |
 | `TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead` | 1 | 0 |
 
-So **the bounds still fail for 1 to 2% of other seeds.** Among 41 to 80, `TestBurstOfEightSecondsRefusesNoRead` also failed once, and no other test did. Each proxy decides by the ratio of its own share. A verdict that the query nodes pass on to all proxies would remove that cause, and was not built.
+So **four tests still fail for other seeds.** The fourth is `TestBurstOfEightSecondsRefusesNoRead`. Of seeds 41 to 120, 6 fail (7.5%): 52 the first test, 78 and 110 the second, 67 and 98 the third, and 60 the fourth. Each proxy decides by the ratio of its own share. A verdict that the query nodes pass on to all proxies would remove that cause, and was not built.
+
+## Both workloads, and split verdicts
+
+An independent tester (a model) found that the change above had replaced the workload: no simulation ran without strong reads any more. Without them, `TestSurgeOfUnderTwiceTheCapacityKeepsItsLatency` fails seeds 23 and 36, with a p99 of 107 and 126 ms against 50.
+Strong reads also had no latency bound below their timeout.
+
+Each simulation now runs seeds 1 to 40 without strong reads, and again with them. To limit the CPU time, `TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies` and `TestDescheduledNodesKeepTheGoodput` run only seeds 1 to 4 with them.
+`TestSevereOverloadRefusesNoStrongRead` runs only with them. In four overload tests, every strong read must be answered within 250 ms. The two failing seeds are an expected failure of BUG-2835.
+
+**Cause.** At 1.8 times the capacity, one proxy's first windows have a ratio of about 1.6 by chance. That exceeds 1.4 by four standard deviations only after about 870 arrivals. The other proxy detects steep growth first, and stops its extra turns.
+The nodes' backlog lowers both limits to 8, so the first proxy runs about 90 reads and the second 9. The first thus answers as many reads as it gets, never detects the growth, and keeps about 400 reads waiting. That state is stable.
+
+**What failed.** Four changes of `hasGrown`, and the number of runs that miss their bound. Each seed ran with both workloads. The bound is a p99 of 50 ms at 1.8 times the capacity, and a maximum of 600 ms in 11 s at 1.4 and 1.6.
+
+| Change | 1.8 | 1.4 | 1.6 | Slowest answer at 1.4 or 1.6 |
+| --- | --- | --- | --- | --- |
+| None | 23 of 800 | 0 of 320 | 1 of 320 | 0.66 s |
+| The ratio exceeds 1.4, and clearly 1.3 | 0 of 800 | 3 of 160 | 0 of 160 | 0.93 s |
+| Also if it exceeds 1.55, and clearly 1.3 | 1 of 400 | 5 of 320 | 0 of 320 | 0.93 s |
+| While reads wait on the nodes, completions count at no more than the growth's mean rate | 0 of 800 | 8 of 160 | 3 of 160 | 8.5 s |
+| The same, only for windows two standard deviations above that rate | 6 of 400 | 0 of 320 | 4 of 320 | 1.7 s |
+
+The first three fix both seeds, and the last only seed 36. But each trades a p99 of about 0.1 s at 1.8 for slower answers at a lower load, and the first three fail `TestSlightOverloadHasABoundedDelay`'s bound within seeds 1 to 40.
+In the one such run that was traced, both proxies detected steep growth late, with over 200 waiting reads. One left that state and resumed its suspended reads, which were then slow, and took the other's share.
+A more sensitive detection only moves the load at which the proxies disagree. **The controller is unchanged.** A verdict that the nodes pass on to all proxies remains the fix to try.
 
 ## The benchmark on a shared host
 

@@ -16,7 +16,9 @@ const (
 	simulatedTimeout = 10 * time.Second
 	// Each simulation runs with the seeds from 1 to simulationSeedCount.
 	simulationSeedCount = 40
-	// One new read in strongReadInterval is a strongRead.
+	// reducedSeedCount applies to the mixed workload of the costly simulations that bound only the goodput.
+	reducedSeedCount = 4
+	// In the mixed workload, one new read in strongReadInterval is a strongRead.
 	strongReadInterval = 50
 	// eventStepCount exceeds the longest delay of an event, in steps.
 	eventStepCount = 1 << 12
@@ -32,6 +34,8 @@ type simulation struct {
 	roundTripTime time.Duration
 	// hasRetries makes the clients repeat a refused read as pymilvus does.
 	hasRetries bool
+	// hasStrongReads makes one new read in strongReadInterval a strongRead.
+	hasStrongReads bool
 	// activeProxyCount is the number of proxies that get new reads.
 	activeProxyCount int
 	// getSpeed returns the multiple of capacity that a node has in this step.
@@ -108,6 +112,8 @@ type simulatedPeriod struct {
 	hasSurge bool
 	// latencyCounts has the number of answered light reads for each latency in steps.
 	latencyCounts [simulatedTimeout / simulationStep]int32
+	// maxStrongLatency is the longest latency of an answered strong read.
+	maxStrongLatency time.Duration
 	// answerCount counts the timely answers during the period, whenever their reads arrived.
 	answerCount int
 }
@@ -124,23 +130,41 @@ func (p *simulatedPeriod) getLatency(quantile float64) time.Duration {
 	return time.Duration(stepCount) * simulationStep
 }
 
-// runWithSeeds runs simulate as a parallel subtest for each seed.
-func runWithSeeds(t *testing.T, simulate func(t *testing.T, seed uint64)) {
+// workload selects the reads of a simulation.
+type workload struct {
+	seed           uint64
+	hasStrongReads bool
+}
+
+// runWithSeeds runs simulate as a parallel subtest for each seed, without and with strong reads.
+func runWithSeeds(t *testing.T, simulate func(t *testing.T, w workload)) {
+	runWithSeedCounts(t, simulationSeedCount, simulationSeedCount, simulate)
+}
+
+// runWithSeedCounts runs lightSeedCount seeds without strong reads, and mixedSeedCount seeds with them.
+func runWithSeedCounts(t *testing.T, lightSeedCount, mixedSeedCount uint64, simulate func(t *testing.T, w workload)) {
 	if testing.Short() {
 		t.Skip("a simulation has one goroutine, and is slow under the race detector")
 	}
-	for seed := uint64(1); seed <= simulationSeedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	runWorkload := func(name string, w workload) {
+		t.Run(fmt.Sprintf("%s/seed=%d", name, w.seed), func(t *testing.T) {
 			t.Parallel()
-			simulate(t, seed)
+			simulate(t, w)
 		})
+	}
+	for index := range lightSeedCount {
+		runWorkload("light", workload{seed: index + 1})
+	}
+	for index := range mixedSeedCount {
+		runWorkload("mixed", workload{seed: index + 1, hasStrongReads: true})
 	}
 }
 
-func newSimulation(t *testing.T, seed uint64, proxyCount, nodeCount int, capacity float64) *simulation {
+func newSimulation(t *testing.T, w workload, proxyCount, nodeCount int, capacity float64) *simulation {
 	s := &simulation{
 		capacity: capacity, roundTripTime: 2 * simulationStep, getSpeed: func(int) float64 { return 1 },
-		random: rand.New(rand.NewPCG(seed, 2)), nodes: make([]simulatedNode, nodeCount), activeProxyCount: proxyCount,
+		random: rand.New(rand.NewPCG(w.seed, 2)), nodes: make([]simulatedNode, nodeCount), activeProxyCount: proxyCount,
+		hasStrongReads: w.hasStrongReads,
 	}
 	for range proxyCount {
 		s.proxies = append(s.proxies, &simulatedProxy{})
@@ -180,7 +204,7 @@ func (s *simulation) sendNewRead() {
 		proxy: s.proxies[s.random.IntN(s.activeProxyCount)], period: s.period, hash: s.random.Uint64(),
 		arrivalTime: s.now, cost: s.random.ExpFloat64(),
 	}
-	if s.readCount++; s.readCount%strongReadInterval == 0 {
+	if s.readCount++; s.hasStrongReads && s.readCount%strongReadInterval == 0 {
 		r.class = strongRead
 	}
 	s.sendRead(r)
@@ -266,6 +290,8 @@ func (s *simulation) finishRead(r *simulatedRead) {
 	if latency < simulatedTimeout {
 		if s.period.answerCount++; r.class == lightRead {
 			r.period.latencyCounts[latency/simulationStep]++
+		} else {
+			r.period.maxStrongLatency = max(r.period.maxStrongLatency, latency)
 		}
 	}
 	r.getQueue().removeRead(&r.ticket, r.load, false, s.now)

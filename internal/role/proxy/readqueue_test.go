@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -11,9 +13,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
+
+// strongLatencyBound bounds the latency of every strong read during an overload of light reads.
+const strongLatencyBound = 250 * time.Millisecond
 
 // assertGoodput requires 90% of the capacity.
 func assertGoodput(t *testing.T, s *simulation, period *simulatedPeriod, duration time.Duration) {
@@ -22,9 +28,9 @@ func assertGoodput(t *testing.T, s *simulation, period *simulatedPeriod, duratio
 }
 
 func TestSurgeOverSixShardsKeepsItsGoodputAndLatencyFromItsStart(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, capacity := range []float64{5000, 20_000} {
-			s := newSimulation(t, seed, 2, 6, capacity)
+			s := newSimulation(t, w, 2, 6, capacity)
 			s.runFor(time.Second, 0.4)
 			onset := s.runFor(100*time.Millisecond, 3)
 			surge := s.runFor(10*time.Second, 3)
@@ -33,25 +39,48 @@ func TestSurgeOverSixShardsKeepsItsGoodputAndLatencyFromItsStart(t *testing.T) {
 			assertGoodput(t, s, surge, 10*time.Second)
 			assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
 			assert.Less(t, onset.getLatency(1), 250*time.Millisecond)
+			assert.Less(t, max(onset.maxStrongLatency, surge.maxStrongLatency), strongLatencyBound)
 		}
 	})
 }
 
+// splitVerdictWorkloads are those in which only one of the two proxies detects the steep growth (BUG-2835).
+var splitVerdictWorkloads = []workload{{seed: 23}, {seed: 36}}
+
+// checkSurgeOfUnderTwiceTheCapacity asserts the goodput and the latency of strong reads. It returns an error if the p99
+// of light reads is not below 50 ms.
+func checkSurgeOfUnderTwiceTheCapacity(t *testing.T, w workload) error {
+	s := newSimulation(t, w, 2, 2, 6000)
+	s.runFor(time.Second, 0.4)
+	surge := s.runFor(10*time.Second, 1.8)
+	s.runFor(time.Second, 0.5)
+	assertGoodput(t, s, surge, 10*time.Second)
+	assert.Less(t, surge.maxStrongLatency, strongLatencyBound)
+	if latency := surge.getLatency(0.99); latency >= 50*time.Millisecond {
+		return fmt.Errorf("the admitted p99 of seed %d is %v, expected less than 50ms", w.seed, latency)
+	}
+	return nil
+}
+
 // A closed loop can underestimate the capacity by a third, so that 3 times its rate is under twice the real one.
 func TestSurgeOfUnderTwiceTheCapacityKeepsItsLatency(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 2, 6000)
-		s.runFor(time.Second, 0.4)
-		surge := s.runFor(10*time.Second, 1.8)
-		s.runFor(time.Second, 0.5)
-		assertGoodput(t, s, surge, 10*time.Second)
-		assert.Less(t, surge.getLatency(0.99), 50*time.Millisecond)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		if slices.Contains(splitVerdictWorkloads, w) {
+			t.Skip("TestKnownBugProxyThatMissesSteepGrowthExceedsTheAdmittedP99 runs this workload")
+		}
+		assert.NoError(t, checkSurgeOfUnderTwiceTheCapacity(t, w))
 	})
 }
 
+func TestKnownBugProxyThatMissesSteepGrowthExceedsTheAdmittedP99(t *testing.T) {
+	for _, w := range splitVerdictWorkloads {
+		knownbug.ExpectFailure(t, "BUG-2835", checkSurgeOfUnderTwiceTheCapacity(t, w))
+	}
+}
+
 func TestBacklogOfTheStartOfASurgeIsRefused(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 1, 2, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 1, 2, 2000)
 		s.runFor(time.Second, 0.4)
 		onset := s.runFor(time.Second, 5)
 		s.runFor(time.Second, 0)
@@ -62,16 +91,16 @@ func TestBacklogOfTheStartOfASurgeIsRefused(t *testing.T) {
 
 // The refusal of thousands of suspended reads at once delays the other calls of their clients.
 func TestSurgeAboveTheUsualRateIsRefusedAsSoonAsItIsMeasured(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 2, 10_000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 2, 10_000)
 		s.runFor(5*time.Second, 0.95)
 		assert.True(t, s.runFor(150*time.Millisecond, 3).hasSurge)
 	})
 }
 
 func TestLossOfMostOfTheCapacityForSecondsIsNoSurge(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 10_000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 10_000)
 		s.runFor(3*time.Second, 0.8)
 		s.getSpeed = func(int) float64 { return 0.2 }
 		assert.False(t, s.runFor(2*time.Second, 0.8).hasSurge)
@@ -79,12 +108,13 @@ func TestLossOfMostOfTheCapacityForSecondsIsNoSurge(t *testing.T) {
 }
 
 func TestSlightOverloadHasABoundedDelay(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, loadFactor := range []float64{1.02, 1.06, 1.12, 1.24, 1.4, 1.6} {
-			s := newSimulation(t, seed, 2, 2, 5000)
+			s := newSimulation(t, w, 2, 2, 5000)
 			overload := s.runFor(20*time.Second, loadFactor)
 			s.runFor(time.Second, 0)
 			assert.Less(t, overload.getLatency(1), 600*time.Millisecond, "loadFactor %g", loadFactor)
+			assert.Less(t, overload.maxStrongLatency, strongLatencyBound, "loadFactor %g", loadFactor)
 			assertGoodput(t, s, overload, 20*time.Second)
 		}
 	})
@@ -92,26 +122,27 @@ func TestSlightOverloadHasABoundedDelay(t *testing.T) {
 
 // At 20 times the capacity, the strong reads alone need 40% of it.
 func TestSevereOverloadRefusesNoStrongRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeedCounts(t, 0, simulationSeedCount, func(t *testing.T, w workload) {
 		for _, loadFactor := range []float64{5, 10, 20} {
-			s := newSimulation(t, seed, 2, 2, 1000)
+			s := newSimulation(t, w, 2, 2, 1000)
 			s.runFor(2*time.Second, 0.5)
 			overload := s.runFor(15*time.Second, loadFactor)
 			s.runFor(simulatedTimeout, 0)
 			assert.Positive(t, overload.refusalCount, "loadFactor %g", loadFactor)
 			assert.Zero(t, s.strongErrorCount, "loadFactor %g", loadFactor)
+			assert.Less(t, overload.maxStrongLatency, strongLatencyBound, "loadFactor %g", loadFactor)
 		}
 	})
 }
 
 // New reads overtake the deferred retries, so only the excess is slow.
 func TestOverloadOfSecondsFailsNoRetriedReadAndDelaysOnlyItsExcess(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, testCase := range []struct {
 			duration   time.Duration
 			loadFactor float64
 		}{{4 * time.Second, 1.5}, {2 * time.Second, 3}, {10 * time.Second, 1.15}} {
-			s := newSimulation(t, seed, 2, 6, 2000)
+			s := newSimulation(t, w, 2, 6, 2000)
 			s.hasRetries = true
 			s.runFor(time.Second, 0.8)
 			overload, recovery := s.runFor(testCase.duration, testCase.loadFactor), s.runFor(25*time.Second, 0.8)
@@ -123,14 +154,14 @@ func TestOverloadOfSecondsFailsNoRetriedReadAndDelaysOnlyItsExcess(t *testing.T)
 }
 
 func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeedCounts(t, simulationSeedCount, reducedSeedCount, func(t *testing.T, w workload) {
 		for _, testCase := range []struct {
 			proxyCount, nodeCount int
 			capacity              float64
 			roundTripTime         time.Duration
 		}{{1, 2, 100, time.Millisecond}, {1, 2, 20_000, 40 * time.Millisecond}, {20, 15, 5000, 4 * time.Millisecond}} {
 			for _, loadFactor := range []float64{1.3, 3} {
-				s := newSimulation(t, seed, testCase.proxyCount, testCase.nodeCount, testCase.capacity)
+				s := newSimulation(t, w, testCase.proxyCount, testCase.nodeCount, testCase.capacity)
 				s.roundTripTime, s.hasRetries = testCase.roundTripTime, true
 				s.runFor(2*time.Second, loadFactor)
 				duration := time.Duration(40_000/s.capacity) * time.Second
@@ -141,10 +172,10 @@ func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T
 }
 
 func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeedCounts(t, simulationSeedCount, reducedSeedCount, func(t *testing.T, w workload) {
 		for _, period := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
 			for _, loadFactor := range []float64{1.2, 3} {
-				s := newSimulation(t, seed, 2, 15, 2000)
+				s := newSimulation(t, w, 2, 15, 2000)
 				s.descheduleNodes(period)
 				assertGoodput(t, s, s.runFor(10*time.Second, loadFactor), 10*time.Second)
 			}
@@ -153,8 +184,8 @@ func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
 }
 
 func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 2000)
 		periods := []*simulatedPeriod{
 			s.runFor(time.Second, 0.8),
 			s.runFor(4*time.Second, 1.5),
@@ -176,9 +207,9 @@ func TestStallOrBurstOfSecondsRefusesNoRead(t *testing.T) {
 }
 
 func TestBurstOfEightSecondsRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, capacity := range []float64{200, 2000, 10_000} {
-			s := newSimulation(t, seed, 2, 6, capacity)
+			s := newSimulation(t, w, 2, 6, capacity)
 			s.runFor(time.Second, 0.8)
 			burst, recovery := s.runFor(8*time.Second, 1.3), s.runFor(15*time.Second, 0.8)
 			s.runFor(time.Second, 0)
@@ -193,8 +224,8 @@ func TestBurstOfEightSecondsRefusesNoRead(t *testing.T) {
 }
 
 func TestShortLossOfMostOfTheCapacityRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 10_000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 10_000)
 		s.runFor(time.Second, 0.8)
 		s.getSpeed = func(int) float64 { return 0.2 }
 		slowdown := s.runFor(250*time.Millisecond, 0.8)
@@ -205,8 +236,8 @@ func TestShortLossOfMostOfTheCapacityRefusesNoRead(t *testing.T) {
 }
 
 func TestStallOrShortBurstRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 2000)
 		periods := []*simulatedPeriod{
 			s.runFor(time.Second, 0.8),
 			s.runFor(time.Second, 1.3),
@@ -229,8 +260,8 @@ func TestStallOrShortBurstRefusesNoRead(t *testing.T) {
 
 // If the retries counted as new reads, the surge would last as long as the slight overload.
 func TestSlightOverloadAfterASurgeFailsNoRetriedRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 2000)
 		s.hasRetries = true
 		s.descheduleNodes(60 * time.Millisecond)
 		s.runFor(time.Second, 0.5)
@@ -243,8 +274,8 @@ func TestSlightOverloadAfterASurgeFailsNoRetriedRead(t *testing.T) {
 
 // The new proxy's first reads wait behind those of the other, so it answers far fewer reads than it gets.
 func TestProxyThatStartsDuringABacklogRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 2000)
 		s.activeProxyCount = 1
 		s.runFor(4*time.Second, 1.5)
 		s.activeProxyCount = 2
@@ -253,8 +284,8 @@ func TestProxyThatStartsDuringABacklogRefusesNoRead(t *testing.T) {
 }
 
 func TestProxyThatStartsDuringABacklogDetectsNoSurgeAndFailsNoRetriedRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 6, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 6, 2000)
 		s.activeProxyCount, s.hasRetries = 1, true
 		s.runFor(time.Second, 0.8)
 		s.getSpeed = func(int) float64 { return 0 }
@@ -272,9 +303,9 @@ func TestProxyThatStartsDuringABacklogDetectsNoSurgeAndFailsNoRetriedRead(t *tes
 // The calls wait in the network or for a descheduled node, so the first answers report a short wait. The new proxy has
 // no usual rate, and its default limit answers under half of its reads.
 func TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, roundTripTime := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
-			s := newSimulation(t, seed, 8, 6, 12_000)
+			s := newSimulation(t, w, 8, 6, 12_000)
 			s.roundTripTime = 30 * time.Millisecond
 			s.runFor(2*time.Second, 0.75)
 			s.roundTripTime = roundTripTime
@@ -295,9 +326,9 @@ func TestProxyThatRestartsWhileCallsAreSlowRefusesNoRead(t *testing.T) {
 }
 
 func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, loadFactor := range []float64{1.2, 1.7, 10} {
-			s := newSimulation(t, seed, 2, 2, 500)
+			s := newSimulation(t, w, 2, 2, 500)
 			overload := s.runFor(time.Minute, loadFactor)
 			s.runFor(simulatedTimeout, 0)
 			assert.Positive(t, overload.refusalCount)
@@ -309,8 +340,8 @@ func TestLastingOverloadQueuesNoReadUntilItsTimeout(t *testing.T) {
 }
 
 func TestGoodputHoldsWhenTheCapacityFallsUnderALongQueue(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 2, 2000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 2, 2000)
 		s.runFor(10*time.Second, 1.5)
 		s.capacity /= 3
 		assertGoodput(t, s, s.runFor(15*time.Second, 1.5), 15*time.Second)
@@ -318,8 +349,8 @@ func TestGoodputHoldsWhenTheCapacityFallsUnderALongQueue(t *testing.T) {
 }
 
 func TestProxiesConvergeToEqualLimits(t *testing.T) {
-	runWithSeeds(t, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 2, 2, 10_000)
+	runWithSeeds(t, func(t *testing.T, w workload) {
+		s := newSimulation(t, w, 2, 2, 10_000)
 		s.proxies[0].queues[lightRead].limit.offset, s.proxies[1].queues[lightRead].limit.offset = 500, minReadLimit-defaultReadLimit
 		s.runFor(5*time.Second, 3)
 		assert.InEpsilon(
