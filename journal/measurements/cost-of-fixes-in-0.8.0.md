@@ -3,7 +3,7 @@
 **Question.** `headline` may take at most 10% more CPU time than 0.6.0. It took 4% less at b312b96b, in noisy runs, and 8% more at ec9fb64f. Which of the fixes after 350a9354 added the time?
 
 **Result.** Profiles show most of it in the index search of the query nodes, and counters point to the [difficulty ranges](../search/difficulty-ranges.md). Difficult queries now need their own proof, and keep a higher effort until they have it.
-No other fix showed as much as 0.5%. Nothing was changed, because that work is the fix itself.
+No other fix showed as much as 0.5% in them. Nothing was changed, because that work is the fix itself.
 
 ## At full size
 
@@ -71,7 +71,17 @@ With one class, all had effort 5 and audits of 2% from the first proof on. The m
 | Start the upper ranges at the first range's effort | They would be served without a proof, which is the bug. |
 | Pay for their audits from the whole field's searches | The number of audits stays. They would move into the first seconds after a load, which are already the slowest, and out of the measured stage. |
 
-**An inconclusive test.** 350a9354, 92187fd6 with one range, and 92187fd6 ran with 3 million rows and three seeds. Their query nodes took 608, 656, 681; 699, 689, 793; and 748, 691, 733 µs.
-Their traffic began up to 9 s apart on a host with a load of 80, and the unchanged etcd differed by up to 19%. So this neither confirms nor refutes the attribution.
+## Without the ranges
+
+Three builds ran side by side with 3 million rows and 2,000 searches/s, and began their traffic together.
+
+| CPU µs per search, two seeds | 350a9354 | 92187fd6 with one range | 92187fd6 |
+| --- | --- | --- | --- |
+| Query nodes | 598, 700 | 617, 709 | 600, **808** |
+| All servers | 1,475, 1,534 | 1,543, 1,568 | 1,533, 1,668 |
+| The unchanged generator | 505, 402 | 523, 410 | 526, 409 |
+
+So the ranges cost the query nodes nothing with one seed and 14% with the other, probably by the share of difficult queries. The other fixes added 2 to 5%, while the generator differed by 2 to 4%.
+A first attempt was inconclusive, because its traffic began up to 9 s apart on a host with a load of 80. Its query nodes took 608, 656, 681; 699, 689, 793; and 748, 691, 733 µs.
 
 **Not explained.** The write p99 was 3 to 49 ms higher in all six pairs at full size. The profiles show no added CPU time on the write path.
