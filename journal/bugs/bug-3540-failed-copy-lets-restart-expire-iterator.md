@@ -16,3 +16,6 @@ The wrong copy also did not count as rebuilt.
 **Regression, never released.** An independent tester (a model) of the fix killed the only other replica while a granted permit waited for a view. The permit was delivered 23 to 57 s later, and every search failed. A bucket outage did not stop it either.
 The wait had grown from a second to 10 minutes, and nothing checked the grant's conditions again. The first correction watched only the peer's process, and the tester passed it by a crash together with the leader, a cut between the proxy and the peer, and a peer without the bucket.
 Each pass now applies the grant's own rules for replicas to such a permit, and its delivery needs a new test of etcd and the bucket (`TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure`).
+
+**A second regression, found by CI.** With more running views than a report lists, no peer can confirm them, so the hold and the departure each waited a full `--iterator-pause`. A rollback of three query nodes beside iterators that
+are closed early passed its test's timeout of 300 s. Such a node now has no hold, and the departure alone waits (`TestPermitWaitsOnlyOnceForMoreViewsThanAReportLists`). Its peers take its first pages meanwhile.

@@ -153,3 +153,43 @@ func TestPermitThatWaitsForAViewIsNotDeliveredAfterAFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestPermitWaitsOnlyOnceForMoreViewsThanAReportLists(t *testing.T) {
+	const viewLifetime, listedCount = time.Minute, 4
+	runSimulation(t, Config{}, func(c *testCluster) {
+		c.startNodes(1, 2)
+		c.createCollection("items", 1)
+		// Each second of the node's regular route starts a view that no peer has.
+		var startTimes []time.Time
+		c.runLocked(func() {
+			c.nodes["query-0"].extendReport = func(report *seguepb.NodeReport) {
+				route := c.nodes["proxy-0"].directive.GetRouting().GetCollections()[0].GetShards()[0]
+				startTimes = slices.DeleteFunc(
+					startTimes,
+					func(at time.Time) bool { return time.Since(at) > viewLifetime },
+				)
+				isDue := len(startTimes) == 0 || time.Since(startTimes[len(startTimes)-1]) >= time.Second
+				if isDue && slices.Contains(route.GetAddresses(), "query-0") {
+					startTimes = append(startTimes, time.Now())
+				}
+				running := &seguepb.RunningIterations{IsTruncated: len(startTimes) > listedCount}
+				for _, at := range startTimes[:min(len(startTimes), listedCount)] {
+					view := &seguepb.RetainedView{
+						Id:    uint64(at.UnixMilli()),
+						AgeMs: uint64(time.Since(at).Milliseconds()),
+					}
+					running.Views = append(running.Views, view)
+				}
+				for _, replica := range report.GetReplicas() {
+					replica.RunningIterations = running
+				}
+			}
+		})
+		time.Sleep(viewLifetime)
+		c.requestDrain("query-0")
+		time.Sleep(viewLifetime - 5*time.Second)
+		require.False(c, c.getDirective("query-0").GetDrainPermitted())
+		time.Sleep(15 * time.Second)
+		require.True(c, c.getDirective("query-0").GetDrainPermitted())
+	})
+}

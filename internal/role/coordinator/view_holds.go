@@ -31,7 +31,12 @@ func (s *scheduler) addViewsLocked(nodes []placement.Node, shards []placement.Sh
 	for index := range nodes {
 		plannedNodes[nodes[index].ID] = &nodes[index]
 	}
-	holds := map[viewHoldKey]viewHold{}
+	holds, skipsHolds := map[viewHoldKey]viewHold{}, map[string]bool{}
+	for id, planned := range plannedNodes {
+		// No peer can confirm an unlisted view, so the departure waits for each, and a hold would double that wait.
+		skipsHolds[id] = planned.DrainRequested && slices.ContainsFunc(s.nodes[id].report.GetReplicas(),
+			func(report *seguepb.ReplicaReport) bool { return report.GetRunningIterations().GetIsTruncated() })
+	}
 	for index := range shards {
 		shard := &shards[index]
 		for holderIndex, id := range s.replicas[shard.Key] {
@@ -42,7 +47,7 @@ func (s *scheduler) addViewsLocked(nodes []placement.Node, shards []placement.Sh
 			// The zero time precedes every view.
 			var startTime time.Time
 			// Until the routing has the children of a split, the holds of their parent cover them.
-			if (holderIndex >= shard.ReplicaCount || planned.DrainRequested) && shard.Parent == nil {
+			if (holderIndex >= shard.ReplicaCount || planned.DrainRequested) && shard.Parent == nil && !skipsHolds[id] {
 				key := viewHoldKey{id, shard.Key}
 				hold, isHeld := s.viewHolds[key]
 				if peerIDs := s.listServingPeersLocked(key); !isHeld || !slices.Equal(hold.peerIDs, peerIDs) {
