@@ -60,6 +60,10 @@ with RealDeployment(os.environ.get("STORE_KIND", "minio")) as deployment:
         daemon=True,
     ).start()
     time.sleep(0.5)
+    # A busy machine can need longer to send the PUT.
+    deadline = time.time() + 30
+    while not link.is_failed and time.time() < deadline:
+        time.sleep(0.01)
     assert link.is_failed, "stream-1 has sent no PUT"
     deployment.kill_process("stream-1")
     failure_time, write_seconds = time.time(), None
