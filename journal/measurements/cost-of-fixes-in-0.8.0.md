@@ -35,6 +35,28 @@ The next pairs had `--tail 3s --recall-samples 100` and the seeds 830101 to 8301
 So the first 25 s of traffic cost 22%, 7% and 1% more, and the time after the restart 6%, 2% and 0%. The first run of 350a9354 took 179 s instead of 97, because it waited for the host's processors.
 The recall of 0.947 is that of at most 100 samples in a restart. The second seed's worst window is over 100 ms in both builds; its cause was not examined.
 
+The last pairs had `--tail 30s --recall-samples 600` and the seeds 830201 to 830203. None had a failed search, a failed write or a violation.
+
+| | 0.6.0 (aa75b5b0) | 26a7f556 |
+| --- | --- | --- |
+| CPU time before the upgrade | 1,617, 1,381, 1,315 | 1,456, 1,320, 1,401 |
+| Of that, query nodes | 1,153, 971, 923 | 1,051, 930, 975 |
+| CPU time in the restart | 1,755, 2,349, 1,536 | 1,836, 2,569, 1,672 |
+| CPU time in the conversion's first 30 s | 1,728, 1,689, 1,345 | 1,463, 1,902, 1,487 |
+| CPU s of the whole run | 3,432, 3,121, 2,824 | 2,962, 3,003, 2,802 |
+| Search p99 before the upgrade, ms | 332, 12, 12 | 16, 11, 14 |
+| Search p99 of the worst 10 s, ms | 1,083, 698, 13 | 46, **1,505**, 26 |
+| The echo's worst p99, ms | 386, 261, 2.2 | 8.1, 63, 3.4 |
+| Strong search p99, ms | 222, 81, 15 | 29, 73, 21 |
+| Write p99, ms | 795, 446, 267 | 298, 430, 316 |
+| Restart, s | 17.8, 13.9, 10.3 | 8.6, 10.9, 9.6 |
+| Lowest recall of a stage | 0.974, 0.968, 0.969 | 0.968, 0.970, 0.970 |
+| Stolen cores in the worst window | 9.9, 0.09, 0.01 | 0.02, 0.02, 0.03 |
+
+The median CPU time is 1.5% higher, within the earlier release's range. But 0.6.0's first run lost 10 cores to other tenants, so that pair says nothing. The other two have -4% and +7% before the upgrade, +9% in the restart, and +13% and +11% in the conversion.
+With the second seed, both builds had a bad window and a slow echo without stolen cores, so the machine was probably saturated. In the only undisturbed pair, the worst window was twice that of 0.6.0.
+The restart and the conversion were not profiled.
+
 ## Each fix
 
 The same two builds ran side by side on a shared host, five times, with 1.5 million rows, 4 query nodes, 2 proxies, 1,500 searches/s and 5,000 written rows/s. The later one took 1 to 4% more CPU time in 45 s.
@@ -84,4 +106,4 @@ Three builds ran side by side with 3 million rows and 2,000 searches/s, and bega
 So the ranges cost the query nodes nothing with one seed and 14% with the other, probably by the share of difficult queries. The other fixes added 2 to 5%, while the generator differed by 2 to 4%.
 A first attempt was inconclusive, because its traffic began up to 9 s apart on a host with a load of 80. Its query nodes took 608, 656, 681; 699, 689, 793; and 748, 691, 733 µs.
 
-**Not explained.** The write p99 was 3 to 49 ms higher in all six pairs at full size. The profiles show no added CPU time on the write path.
+**Not explained.** The write p99 was 3 to 49 ms higher in the first six pairs at full size, and in the only undisturbed one of the last three. The profiles show no added CPU time on the write path.
