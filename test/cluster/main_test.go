@@ -18,6 +18,8 @@ import (
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
+const portWaitTimeout = 3 * time.Minute
+
 const (
 	testTimeout  = 4 * time.Minute
 	maxNodeCount = 24
@@ -61,6 +63,11 @@ type testCluster struct {
 // createCluster starts no process.
 func createCluster(t *testing.T, config localcluster.Config) *testCluster {
 	basePort, release, err := localcluster.ReservePorts(maxNodeCount)
+	// The parallel tests can need more ranges than exist.
+	for deadline := time.Now().Add(portWaitTimeout); err != nil && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+		basePort, release, err = localcluster.ReservePorts(maxNodeCount)
+	}
 	require.NoError(t, err)
 	t.Cleanup(release)
 	config.BasePort, config.DevBinary = basePort, filepath.Join(binDirectory, "segue-dev")
