@@ -253,6 +253,7 @@ An independent tester (a model) found that the change above had replaced the wor
 Strong reads also had no latency bound below their timeout.
 
 Each simulation now runs seeds 1 to 40 without strong reads, and again with them. To limit the CPU time, `TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies` and `TestDescheduledNodesKeepTheGoodput` run only seeds 1 to 4 with them.
+An independent tester (a model) judged that weaker, so both run all 40 again.
 `TestSevereOverloadRefusesNoStrongRead` runs only with them. In four overload tests, every strong read must be answered within 250 ms. The two failing seeds are an expected failure of BUG-2835.
 
 **Cause.** At 1.8 times the capacity, one proxy's first windows have a ratio of about 1.6 by chance. That exceeds 1.4 by four standard deviations only after about 870 arrivals. The other proxy detects steep growth first, and stops its extra turns.

@@ -16,8 +16,6 @@ const (
 	simulatedTimeout = 10 * time.Second
 	// Each simulation runs with the seeds from 1 to simulationSeedCount.
 	simulationSeedCount = 40
-	// reducedSeedCount applies to the mixed workload of the costly simulations that bound only the goodput.
-	reducedSeedCount = 4
 	// In the mixed workload, one new read in strongReadInterval is a strongRead.
 	strongReadInterval = 50
 	// eventStepCount exceeds the longest delay of an event, in steps.

@@ -154,7 +154,7 @@ func TestOverloadOfSecondsFailsNoRetriedReadAndDelaysOnlyItsExcess(t *testing.T)
 }
 
 func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T) {
-	runWithSeedCounts(t, simulationSeedCount, reducedSeedCount, func(t *testing.T, w workload) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, testCase := range []struct {
 			proxyCount, nodeCount int
 			capacity              float64
@@ -172,7 +172,7 @@ func TestGoodputHoldsWhateverTheCostTheNetworkAndTheNumberOfProxies(t *testing.T
 }
 
 func TestDescheduledNodesKeepTheGoodput(t *testing.T) {
-	runWithSeedCounts(t, simulationSeedCount, reducedSeedCount, func(t *testing.T, w workload) {
+	runWithSeeds(t, func(t *testing.T, w workload) {
 		for _, period := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
 			for _, loadFactor := range []float64{1.2, 3} {
 				s := newSimulation(t, w, 2, 15, 2000)
