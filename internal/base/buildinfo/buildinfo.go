@@ -4,7 +4,7 @@ package buildinfo
 import "runtime/debug"
 
 // release is the version number of the first section of CHANGELOG.md.
-const release = "0.8.0"
+const release = "0.9.0"
 
 // version replaces the result of GetVersion if the linker sets it with -X.
 var version string
