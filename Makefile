@@ -8,7 +8,8 @@ VERIFY_FLAGS ?= --seed-count 2 --duration 30s
 # The releases that run beside this checkout, and those of which only the stored data is supported.
 FROM ?= d58eb8872aaae3a95abeead78889360776c828a7 cb30d00ba9b08d983ca8406c9f36126bb1b2d062 \
 	5ea03d12130ee4f1f74f9cdd57182ebd3c466611 72255493c306c19cf8e591425609eba2dccd5c49 \
-	aa75b5b01e63bfb67bec3bc45e56ef954ae0e883 227ae26632cb645fced35fdb9ffae05628fe3469
+	aa75b5b01e63bfb67bec3bc45e56ef954ae0e883 227ae26632cb645fced35fdb9ffae05628fe3469 \
+	b09d740b3cf5032f55ea787b9a93deed0c0be132
 UNSUPPORTED_RELEASES := fe14de3114822d6cff8c0f9b09eea5534e6c4541 a3fa6a53a641f1c5e293a547cb5473943cdee32f
 RELEASES_DIRECTORY := .cache/releases
 # A branch name is resolved, so that the binaries of its earlier commit are not reused.

@@ -89,15 +89,16 @@ func TestRevisedAnalyzerLosesNoMatchBesideAPreviousRelease(t *testing.T) {
 	config.Generation = localcluster.LatestGeneration
 	c := startCluster(t, config)
 	c.writeMarkedWords()
+	hasWholeWords := !precedesRevisedRules(directory)
 
 	c.restartRoleFrom(localcluster.RoleProxy, directory)
-	c.checkMarkedWords("previous proxies", false)
+	c.checkMarkedWords("previous proxies", hasWholeWords)
 	c.restartRoleFrom(localcluster.RoleQuery, directory)
 	c.restartRoleFrom(localcluster.RoleCoordinator, directory)
 	c.createMarkedWords()
-	c.checkMarkedWords("previous release", false)
+	c.checkMarkedWords("previous release", hasWholeWords)
 	c.restartRoleFrom(localcluster.RoleProxy, binDirectory)
-	c.checkMarkedWords("previous query nodes", false)
+	c.checkMarkedWords("previous query nodes", hasWholeWords)
 	c.restartRoleFrom(localcluster.RoleQuery, binDirectory)
 	c.checkMarkedWords("upgraded again", true)
 }

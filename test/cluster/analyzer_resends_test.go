@@ -35,6 +35,10 @@ func TestKeyedDeleteOfARevisedFieldIsRecognizedBesideAPreviousRelease(t *testing
 	c.checkKeyOfDeletedWord()
 
 	c.restartRoleFrom(localcluster.RoleProxy, directory)
+	if !precedesRevisedRules(directory) {
+		c.checkKeyOfDeletedWord()
+		return
+	}
 	require.Contains(t, c.deleteWord("a", "ไม้").Message, "was applied")
 	require.JSONEq(t, `{"deleteCount": 2}`, string(c.deleteWord("b", "स्कूल").Data))
 	c.restartRoleFrom(localcluster.RoleProxy, binDirectory)

@@ -63,6 +63,12 @@ func hasGeneration3(directory string) bool {
 	return !slices.Contains([]string{"d58eb88", "cb30d00", "5ea03d1"}, getReleaseCommit(directory))
 }
 
+// precedesRevisedRules reports whether the release in directory lacks the revised analyzers and exact long numbers of 0.8.0.
+func precedesRevisedRules(directory string) bool {
+	return !hasGeneration3(directory) ||
+		slices.Contains([]string{"7225549", "aa75b5b", "227ae26"}, getReleaseCommit(directory))
+}
+
 func listServers(directory string) map[uint32]string {
 	paths := map[uint32]string{}
 	for generation, name := range serverNames {

@@ -25,9 +25,13 @@ func TestLongNumberIsRoundedBesideAPreviousRelease(t *testing.T) {
 	}
 	requireKeys("[1]")
 
+	expectedKeys := "[1]"
+	if precedesRevisedRules(directory) {
+		expectedKeys = "[1, 2]"
+	}
 	for _, role := range []string{localcluster.RoleQuery, localcluster.RoleProxy} {
 		c.restartRoleFrom(role, directory)
-		requireKeys("[1, 2]")
+		requireKeys(expectedKeys)
 		c.restartRoleFrom(role, binDirectory)
 	}
 }
