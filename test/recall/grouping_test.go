@@ -2,6 +2,7 @@ package recall
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/query/executor"
@@ -98,11 +100,44 @@ func (c *collection) measureGroups(queries [][]float32) (result measurement) {
 	}
 }
 
+func getCenterTag(_ int, center int64) int64 { return center }
+
+// getHalvingTag gives each group half the rows of the previous one.
+func getHalvingTag(row int, _ int64) int64 { return int64(bits.TrailingZeros(uint(row + 1))) }
+
+func isSparselyDeleted(row int) bool { return row%23 == 5 }
+
+func measureTaggedGroups(
+	t *testing.T,
+	getTag func(row int, center int64) int64,
+	isDeleted func(row int) bool,
+) measurement {
+	config, queries := newOrdinaryConfig(t, metricL2, 1000, 1)
+	config.tags, config.isDeleted = slices.Clone(config.tags), isDeleted
+	for row, center := range config.tags {
+		config.tags[row] = getTag(row, center)
+	}
+	return newCollection(t, config).measureGroups(queries[:20])
+}
+
+func TestKnownBugGroupedSearchExceedsItsReadTargets(t *testing.T) {
+	t.Parallel()
+	checkReadBytes := func(readBytes, maxReadBytes float64) {
+		var violation error
+		if readBytes >= maxReadBytes {
+			violation = fmt.Errorf("a grouped search read %.0f bytes, expected under %.0f", readBytes, maxReadBytes)
+		}
+		knownbug.ExpectFailure(t, "BUG-2842", violation)
+	}
+	checkReadBytes(measureTaggedGroups(t, getCenterTag, isSparselyDeleted).readBytes, 1.7e6)
+	checkReadBytes(measureTaggedGroups(t, getHalvingTag, nil).readBytes, 1e6)
+}
+
 func TestGroupsThatAreRegionsOfTheSpaceKeepTheirRecall(t *testing.T) {
 	t.Parallel()
 	const clusterCase = "a group for each cluster"
 	for name, getTag := range map[string]func(row int, center int64) int64{
-		clusterCase:                   func(_ int, center int64) int64 { return center },
+		clusterCase:                   getCenterTag,
 		"fewer groups than the limit": func(_ int, center int64) int64 { return center % 7 },
 		"groups of one or two rows": func(row int, center int64) int64 {
 			if row%20_000 < 2 {
@@ -113,12 +148,7 @@ func TestGroupsThatAreRegionsOfTheSpaceKeepTheirRecall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config, queries := newOrdinaryConfig(t, metricL2, 1000, 1)
-			config.tags, config.isDeleted = slices.Clone(config.tags), func(row int) bool { return row%23 == 5 }
-			for row, center := range config.tags {
-				config.tags[row] = getTag(row, center)
-			}
-			result := newCollection(t, config).measureGroups(queries[:20])
+			result := measureTaggedGroups(t, getTag, isSparselyDeleted)
 			assert.GreaterOrEqual(t, result.recall, 0.95)
 			if name == clusterCase {
 				assert.Less(t, result.readBytes, 2.6e6)
@@ -150,13 +180,7 @@ func TestCategoriesThatSpanManyListsKeepTheirRecall(t *testing.T) {
 
 func TestGroupsOfVeryDifferentSizesAreFilledSeparately(t *testing.T) {
 	t.Parallel()
-	config, queries := newOrdinaryConfig(t, metricL2, 1000, 1)
-	config.tags = slices.Clone(config.tags)
-	for row := range config.tags {
-		// Each group has half the rows of the previous one.
-		config.tags[row] = int64(bits.TrailingZeros(uint(row + 1)))
-	}
-	result := newCollection(t, config).measureGroups(queries[:20])
+	result := measureTaggedGroups(t, getHalvingTag, nil)
 	assert.GreaterOrEqual(t, result.recall, 0.95)
 	// One search for all groups reads 1.26 MB.
 	assert.Less(t, result.readBytes, 1.15e6)
