@@ -48,3 +48,14 @@ instead of an error, if a rollback began between its pages. Neither was built. O
 see [retained views](../search/retained-views.md). The tests are `TestPermitWaitsForTheLastViewOfARunningIterator`, `TestSourceOfAMoveStaysForTheLastViewOfARunningIterator` and
 `TestOnlyTheViewOfARunningIteratorIsReported`. An iterator can still expire after two crashes, under memory pressure, beside nodes of 0.6.0, or after a wait of 10 minutes. So can one that
 pauses for over a minute during the restarts.
+
+**Crashes in turn (0.9.0).** An independent tester (a model) saw 37 iterators expire in runs with many crashes, and did not trace them. We repeated that on two query nodes, which were killed alternately for 200 s under upserts and a flush every 2 s.
+
+| Crashes during the iterator | The other node was down at its first page | Right | Expired |
+| --- | --- | --- | --- |
+| 0 | Either | 117 | 0 |
+| 1 | No | 145 | 0 |
+| 1 | Yes | 21 | 116 |
+| 2 | Either | 5 | 206 |
+
+None returned wrong keys, and each expiry needed an outage of both nodes. The third row was not documented: a node that returns after a flush cannot build the copy, however long the iterator then runs. The row of BUG-3545 now says so.

@@ -1,12 +1,17 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"time"
 )
 
 // The copy of a search iterator's view reaches the second replica after the first page. A load during that page can drop
 // rows of the view, so the proxy announces the page. See journal/search/announced-first-pages.md.
+
+// maxAnnouncementDelay bounds the wait of a load for the log. The replica can need that load to advance, as when the log
+// is trimmed or unreachable, or when its unflushed rows are at their limit.
+const maxAnnouncementDelay = time.Second
 
 func (v *View) makeAnnouncementKey(iterationID uint64) viewKey {
 	key := v.makeViewKey(IterationKey{ID: iterationID}, true)
@@ -29,6 +34,30 @@ func (r *Replica) AnnounceIteration(iterationID uint64, pageTimeout time.Duratio
 		IterationView: IterationView{View: view.omitAttachment()}, key: view.makeAnnouncementKey(iterationID),
 		startTime: time.Now(), idleTimeout: min(max(2*pageTimeout, minPinIdleTimeout), maxPinIdleTimeout),
 	})
+}
+
+// WaitForAnnouncedStates precedes the load of a manifest with flushSequence. While a first page is announced, it lets
+// Apply reach that sequence, because a load that skips log records can skip the state of that page.
+func (r *Replica) WaitForAnnouncedStates(ctx context.Context, flushSequence uint64) {
+	if r.GetEndSequence() >= flushSequence || !r.hasAnnouncement() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxAnnouncementDelay)
+	defer cancel()
+	_ = r.WaitForSequence(ctx, flushSequence) // After a failure, only the first replica has that view.
+}
+
+func (r *Replica) hasAnnouncement() bool {
+	cache := r.config.Views
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for key, entries := range cache.byKey {
+		if key.isAnnouncement &&
+			slices.ContainsFunc(entries, func(entry *retainedView) bool { return entry.replica == r }) {
+			return true
+		}
+	}
+	return false
 }
 
 // retainReplacedView adds replaced, the last view before a load, to each announcement of its replica.

@@ -31,7 +31,7 @@ func TestCopyOfAFirstPageIsRebuiltOnlyIfItLacksRows(t *testing.T) {
 	}
 }
 
-// The second replica loads the flush before it has read the log up to the first page, and so never has that state.
+// The second replica loads the flush without the log records up to the first page, as when they are over a second late.
 func TestKnownBugReplicaThatLagsAFlushBehindAFirstPageCannotCopyItsView(t *testing.T) {
 	c, replica := newFlushedCluster(t)
 	second := c.loadLatest(wholeRange)
