@@ -41,7 +41,11 @@ func newRehearseCommand(connection *connectionFlags) *cobra.Command {
 		case err != nil:
 			return err
 		case report.Generation == 0:
-			return errors.New("the cluster writes the newest generation of its nodes, so there is nothing to rehearse")
+			cluster, err := client.GetStatus(ctx)
+			if err != nil {
+				return fmt.Errorf("nothing was rehearsed: %w", err)
+			}
+			return newNoRehearsalError(cluster)
 		case asJSON:
 			err = printJSON(command.OutOrStdout(), report)
 		default:
@@ -57,8 +61,21 @@ func newRehearseCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().
 		DurationVar(&duration, "duration", defaultRehearsalDuration, "how long the sample is converted, at most")
 	command.Flags().
-		Uint32Var(&request.TargetGeneration, "to", 0, "the generation to try (default: the highest of any node)")
+		Uint32Var(&request.TargetGeneration, "to", 0, "the generation to try (default: that of a finalize without --to)")
 	return command
+}
+
+// newNoRehearsalError explains a rehearsal whose target the cluster writes already.
+func newNoRehearsalError(cluster *seguepb.ClusterStatus) error {
+	writeGeneration, newestGeneration := cluster.GetWriteGeneration(), uint32(0)
+	for _, node := range cluster.GetNodes() {
+		newestGeneration = max(newestGeneration, node.GetRegistration().GetGeneration())
+	}
+	if newestGeneration > writeGeneration {
+		return fmt.Errorf("nothing was rehearsed: the cluster writes generation %d already; pass `--to %d` to rehearse "+
+			"the newest generation of its nodes", writeGeneration, newestGeneration)
+	}
+	return errors.New("the cluster writes the newest generation of its nodes, so there is nothing to rehearse")
 }
 
 func addSkipRehearsalFlag(command *cobra.Command, skipsRehearsal *bool) {
