@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/ops/admin"
@@ -95,7 +97,7 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 	} {
 		var history []helmRevision
 		var values []string
-		var revisions []kubernetesObject
+		var revisions []any
 		for index, step := range test.steps {
 			entry := helmRevision{index + 1, "Upgrade complete"}
 			value, isUpgrade := step.(string)
@@ -103,7 +105,11 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 				value, entry.Description = values[step.(int)-1], fmt.Sprint("Rollback to ", step)
 			}
 			if !slices.Contains(values, value) {
-				revisions = append(revisions, newObject("ControllerRevision", value))
+				// A StatefulSet that returns to a template reuses its revision, with the first creation time.
+				revisions = append(revisions, map[string]any{
+					"data": newObject("ControllerRevision", value).Data,
+					"metadata": map[string]any{"name": value, "creationTimestamp": time.Unix(int64(index), 0)},
+				})
 			}
 			history, values = append(history, entry), append(values, value)
 		}
@@ -115,9 +121,9 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 			newObject("Pod", test.podValues[0]), newObject("Pod", test.podValues[1]),
 		}}
 		if err := platform.checkTemplatesRolledBack(t.Context()); test.isAllowed {
-			require.NoError(t, err, test.steps)
+			assert.NoError(t, err, test.steps)
 		} else {
-			require.ErrorIs(t, err, admin.ErrRefused, test.steps)
+			assert.ErrorIs(t, err, admin.ErrRefused, test.steps)
 		}
 	}
 }
