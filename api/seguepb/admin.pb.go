@@ -530,7 +530,9 @@ type DrainNodesRequest struct {
 	// Moves the replicas to other nodes for good before the permits are granted.
 	Decommission bool `protobuf:"varint,25,opt,name=decommission,proto3" json:"decommission,omitempty"`
 	// The restarts undo an upgrade, so they do not wait for an overload that no other replica can end.
-	IsRollback    bool `protobuf:"varint,26,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	IsRollback bool `protobuf:"varint,26,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	// The nodes of ClusterStatus.stopped_node_ids will not start again. Other nodes and fields are ignored.
+	IsRemoval     bool `protobuf:"varint,27,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *DrainNodesRequest) GetDecommission() bool {
 func (x *DrainNodesRequest) GetIsRollback() bool {
 	if x != nil {
 		return x.IsRollback
+	}
+	return false
+}
+
+func (x *DrainNodesRequest) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
 	}
 	return false
 }
@@ -1666,9 +1675,12 @@ type ClusterStatus struct {
 	// What the loss of one zone would stop, in a cluster with several zones.
 	ZoneRisks []string `protobuf:"bytes,35,rep,name=zone_risks,json=zoneRisks,proto3" json:"zone_risks,omitempty"`
 	// By name. Only GetDetailedStatus sets it.
-	Collections   []*CollectionStatus `protobuf:"bytes,40,rep,name=collections,proto3" json:"collections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Collections []*CollectionStatus `protobuf:"bytes,40,rep,name=collections,proto3" json:"collections,omitempty"`
+	// The nodes that have stopped with a drain permit, and count as restarting until --restart-timeout. Leaders up to
+	// 0.8.0 list none.
+	StoppedNodeIds []string `protobuf:"bytes,42,rep,name=stopped_node_ids,json=stoppedNodeIds,proto3" json:"stopped_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1834,6 +1846,13 @@ func (x *ClusterStatus) GetCollections() []*CollectionStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetStoppedNodeIds() []string {
+	if x != nil {
+		return x.StoppedNodeIds
+	}
+	return nil
+}
+
 var File_seguepb_admin_proto protoreflect.FileDescriptor
 
 const file_seguepb_admin_proto_rawDesc = "" +
@@ -1880,13 +1899,15 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x10DowngradeRequest\x12+\n" +
 	"\x11target_generation\x18\x01 \x01(\rR\x10targetGeneration\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\x8b\x01\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xaa\x01\n" +
 	"\x11DrainNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\tR\anodeIds\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\"\n" +
 	"\fdecommission\x18\x19 \x01(\bR\fdecommission\x12\x1f\n" +
 	"\vis_rollback\x18\x1a \x01(\bR\n" +
-	"isRollback\"\x93\x01\n" +
+	"isRollback\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x1b \x01(\bR\tisRemoval\"\x93\x01\n" +
 	"\x14SetConversionRequest\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x128\n" +
 	"\x16limit_bytes_per_second\x18\x02 \x01(\x04H\x01R\x13limitBytesPerSecond\x88\x01\x01B\t\n" +
@@ -1975,7 +1996,7 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13BytesByVersionEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1998,7 +2019,8 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\x13calibration_version\x18\x1f \x01(\x04R\x12calibrationVersion\x12\x1d\n" +
 	"\n" +
 	"zone_risks\x18# \x03(\tR\tzoneRisks\x129\n" +
-	"\vcollections\x18( \x03(\v2\x17.segue.CollectionStatusR\vcollectionsJ\x04\b\f\x10\r2\xc2\t\n" +
+	"\vcollections\x18( \x03(\v2\x17.segue.CollectionStatusR\vcollections\x12(\n" +
+	"\x10stopped_node_ids\x18* \x03(\tR\x0estoppedNodeIdsJ\x04\b\f\x10\r2\xc2\t\n" +
 	"\x05Admin\x12:\n" +
 	"\tGetStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12B\n" +
 	"\x11GetDetailedStatus\x12\x17.segue.GetStatusRequest\x1a\x14.segue.ClusterStatus\x12F\n" +

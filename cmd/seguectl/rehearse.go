@@ -72,8 +72,8 @@ func newNoRehearsalError(cluster *seguepb.ClusterStatus) error {
 		newestGeneration = max(newestGeneration, node.GetRegistration().GetGeneration())
 	}
 	if newestGeneration > writeGeneration {
-		return fmt.Errorf("nothing was rehearsed: the cluster writes generation %d already; pass `--to %d` to rehearse "+
-			"the newest generation of its nodes", writeGeneration, newestGeneration)
+		return fmt.Errorf("nothing was rehearsed: the cluster writes generation %d already; "+
+			"pass `--to %d` to rehearse the newest generation of its nodes", writeGeneration, newestGeneration)
 	}
 	return errors.New("the cluster writes the newest generation of its nodes, so there is nothing to rehearse")
 }

@@ -34,4 +34,4 @@ approximate searches, and compare only keys and distances. No comparison of repl
 | The new proxy repeats a sampled read as a strong, exact one on the old replica, the canary and the old replica again | This could work, since two equal old answers exclude most writes. But it needs reads that are bound to a node, and builds in the routing, which an earlier leader does not send. It adds three scans per sample while a replica is missing, finds no defect of the proxy, and would halt on every release that corrects an answer, unless a new setting overrides it. |
 
 **Regression, never released.** An independent tester (a model) of the fix found that a home directory without permission failed every `repair --yes`, and that a full disk left an empty plan, which refused every loss.
-Both now count as no plan. `TestFailedWriteOfAPlanLeavesNoFile` covers the second; the first needs an unprivileged account, and was checked with the tester's script.
+Both now count as no plan. `TestUnreadableDirectoryOfThePlanRefusesNoRepair` and `TestFailedWriteOfAPlanLeavesNoFile` cover them.

@@ -8,7 +8,7 @@
 
 **Fix.** No time is compared any more. Each outdated pod must have a later generation, or the template of an upgrade that the rollback has undone. The chart adds a digest of the values whose form the API server changes, such as resources, so that a pod matches a manifest exactly.
 
-**Test.** `TestKubernetesRollbackFollowsHelmWhenAValueHasReturned` has 14 more histories. They replace the test of the order by time.
+**Test.** `TestKubernetesRollbackFollowsHelmWhenAValueHasReturned` has 14 more histories. They replace the test of the order by time. With the earlier check, it accepts three rollbacks that it must refuse, and refuses three valid ones; at first its revisions had no creation times, so that it failed for another reason. `TestKubernetesPodTemplateHasADigestOfItsResources` covers the chart.
 
 **Cost.** One `helm get manifest` for each undone upgrade. The digest makes every pod of an earlier chart outdated.
 

@@ -222,6 +222,12 @@ func (c *Client) RequestRollbackDrain(ctx context.Context, nodeIDs []string) (*s
 	return current, err
 }
 
+// RemoveStoppedNodes tells the leader that some of ClusterStatus.stopped_node_ids will not start again.
+func (c *Client) RemoveStoppedNodes(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
+	request := &seguepb.DrainNodesRequest{NodeIds: nodeIDs, IsRemoval: true}
+	return callWithRetry(ctx, c, withAttemptTimeout(c.service.DrainNodes), request)
+}
+
 // CancelDrain withdraws the nodes' drain requests and their permits.
 func (c *Client) CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error) {
 	return callWithRetry(

@@ -107,7 +107,7 @@ func TestKubernetesRollbackFollowsHelmWhenAValueHasReturned(t *testing.T) {
 			if !slices.Contains(values, value) {
 				// A StatefulSet that returns to a template reuses its revision, with the first creation time.
 				revisions = append(revisions, map[string]any{
-					"data": newObject("ControllerRevision", value).Data,
+					"data":     newObject("ControllerRevision", value).Data,
 					"metadata": map[string]any{"name": value, "creationTimestamp": time.Unix(int64(index), 0)},
 				})
 			}

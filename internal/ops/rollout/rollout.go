@@ -51,6 +51,7 @@ type Client interface {
 	RequestDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	RequestRollbackDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	CancelDrain(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
+	RemoveStoppedNodes(ctx context.Context, nodeIDs []string) (*seguepb.ClusterStatus, error)
 	FinalizeUpgradeTo(ctx context.Context, generation uint32, dryRun bool) (*seguepb.ClusterStatus, error)
 	CancelUpgrade(ctx context.Context) (*seguepb.ClusterStatus, error)
 	SetConversionPaused(ctx context.Context, paused bool) (*seguepb.ClusterStatus, error)
@@ -195,6 +196,9 @@ func (r *rollout) repeatStep(ctx context.Context, next step) error {
 		}
 		if err := r.recordNodes(nodes, status, time.Now()); err != nil {
 			return err
+		}
+		if r.isRestarting {
+			r.removeScaledDownNodes(ctx, status)
 		}
 		blocker, err := next(ctx, nodes, status)
 		if err != nil || blocker == "" {

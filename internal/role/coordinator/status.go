@@ -23,6 +23,7 @@ func (s *scheduler) getStatus() *seguepb.ClusterStatus {
 		ConversionLimitBytesPerSecond: s.cluster.GetConversionLimitBytesPerSecond(),
 		FinalizeBlockers:              s.listFinalizeBlockersLocked(),
 		ZoneRisks:                     s.listZoneRisksLocked(),
+		StoppedNodeIds:                s.listStoppedNodeIDsLocked(),
 		Recalls:                       s.listRecallsLocked(),
 		CalibrationVersion:            s.efforts.GetCalibration().GetVersion(),
 	}
