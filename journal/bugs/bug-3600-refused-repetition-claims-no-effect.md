@@ -18,4 +18,11 @@ An unknown outcome for every possible resend: no SDK retries it, and every call 
 
 **Cost.** A keyed write that a collection refuses is decoded twice, and makes one lookup per log. Accepted writes do no further work.
 
-**Remains.** A keyed write that only some logs have is refused until the backpressure ends. If that takes over 5 minutes, its key is forgotten.
+**Second fix.** A keyed write that only some logs had stayed refused. If the backpressure outlasted its key, the repetition applied the first rows again, over any later change.
+When the lookup finds a part, the call now runs again, exempt from the collection's backpressure and row limit. Only calls that were admitted once are exempt, so the limits are exceeded by no more than before the interruption.
+
+`TestBackpressureAdmitsOnlyAKeyedWriteThatSomeLogsHave` and `TestCollectionUnderBackpressureAcceptsAPartlyLoggedWrite` fail without it.
+In the script of another independent tester (a model), which kills a proxy and a log owner under load, 0.8.0 refused all 9 partly applied writes at the row limit. Now all 8 were completed, and the 164 absent puts stayed refused.
+Such a call is decoded three times.
+
+**Limits.** A log's own backpressure still refuses every attempt, without a lookup: it also stands for a stalled bucket, in which a lookup would delay each refusal. An interrupted delete by filter is never completed by its key, with or without backpressure.

@@ -57,10 +57,11 @@ func (s *Server) runWriteCall(ctx context.Context, call *writeCall) (*milvuspb.M
 	server := &Server{backend: s.backend, call: call}
 	result, err := call.run(server)
 	backend, canFindWrites := s.backend.(ResendBackend)
+	if canFindWrites && errors.Is(err, ErrBackpressure) {
+		result, err = server.reviewBackpressure(ctx, backend, err)
+	}
 	if canFindWrites && isRefusal(err) {
 		result, err = server.reviewRefusal(ctx, backend, err)
-	} else if canFindWrites && errors.Is(err, ErrBackpressure) {
-		result, err = server.reviewBackpressure(ctx, backend, err)
 	}
 	call.recordOutcome(ctx, err)
 	if errors.Is(err, ErrUnavailable) && mayBeResend(ctx) {
@@ -72,8 +73,8 @@ func (s *Server) runWriteCall(ctx context.Context, call *writeCall) (*milvuspb.M
 	return result, err
 }
 
-// reviewBackpressure returns the result of a keyed call that the logs have wholly, and otherwise refusal. It revokes no
-// tokens, because refusal covers only this attempt.
+// reviewBackpressure returns the result of a keyed call that the logs have wholly, completes one that only some have, and
+// otherwise returns refusal. It revokes no tokens, because refusal covers only this attempt.
 func (s *Server) reviewBackpressure(
 	ctx context.Context, backend ResendBackend, refusal error,
 ) (*milvuspb.MutationResult, error) {
@@ -82,10 +83,27 @@ func (s *Server) reviewBackpressure(
 		return nil, refusal
 	}
 	result, err := s.lookUpCandidates(lookupBackend{ResendBackend: backend, target: collection}, s.call.run)
-	if err != nil {
+	switch {
+	case errors.Is(err, errPartlyWritten):
+		return s.completeCall(backend)
+	case err != nil:
 		return nil, refusal
 	}
 	return result, nil
+}
+
+// completingBackend marks each write as IsPartlyLogged.
+type completingBackend struct{ ResendBackend }
+
+func (b completingBackend) Write(ctx context.Context, request *WriteRequest) (WriteResult, error) {
+	request.IsPartlyLogged = true
+	return b.ResendBackend.Write(ctx, request)
+}
+
+// completeCall executes a keyed call that only some logs have. It must not wait for the end of a backpressure, since those
+// logs can forget the key first, and would then apply their rows again.
+func (s *Server) completeCall(backend ResendBackend) (*milvuspb.MutationResult, error) {
+	return s.call.run(&Server{backend: completingBackend{backend}, call: s.call})
 }
 
 // isRefusal reports whether err tells the application that the call has written no row, and is not retried as it is.
@@ -106,7 +124,7 @@ func (s *Server) reviewRefusal(
 	case outdated != nil && errors.Is(err, errPartlyWritten) && !outdated.hasMaskedKey:
 		// The request ID is that of the first attempt, so this execution completes it.
 		s.call.adaptsRows = true
-		if result, retryError := s.call.run(s); !isRefusal(retryError) {
+		if result, retryError := s.completeCall(backend); !isRefusal(retryError) {
 			return result, retryError
 		}
 	case isAbsent:

@@ -27,3 +27,16 @@ func TestCollectionAtTheRowLimitAcceptsOnlyDeletes(t *testing.T) {
 		require.Len(t, logs.records[0], 1)
 	})
 }
+
+func TestCollectionUnderBackpressureAcceptsAPartlyLoggedWrite(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		logs, collection := &memoryLogs{}, writetest.MakeCollection(1)
+		collection.IsAtRowLimit, collection.Overloaded = true, true
+		w := newTestWriter(logs, 1)
+		w.ObserveReport(&seguepb.NodeReport{DirectiveRevision: 1})
+		request := &milvusapi.WriteRequest{Collection: collection, Mutation: makeMutation(), IsPartlyLogged: true}
+		_, err := w.Write(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, logs.records[0], 1)
+	})
+}

@@ -98,14 +98,15 @@ func (w *Writer) Write(ctx context.Context, request *milvusapi.WriteRequest) (mi
 		return milvusapi.WriteResult{}, milvusapi.NewError(milvusapi.ErrUnavailable, "%s", damage)
 	}
 	// Without a leader, the end of the refusal would never be announced.
-	if request.Collection.GetOverloaded() && w.directives.IsFresh() {
+	isRefusable := func() bool { return !request.IsPartlyLogged && w.directives.IsFresh() }
+	if request.Collection.GetOverloaded() && isRefusable() {
 		return milvusapi.WriteResult{}, milvusapi.NewError(
 			milvusapi.ErrBackpressure,
 			"the compaction of collection %q is far behind, or its replicas lag or lack memory",
 			request.Collection.GetName(),
 		)
 	}
-	if request.Collection.GetIsAtRowLimit() && request.Operation != record.Delete && w.directives.IsFresh() {
+	if request.Collection.GetIsAtRowLimit() && request.Operation != record.Delete && isRefusable() {
 		return milvusapi.WriteResult{}, milvusapi.NewError(
 			milvusapi.ErrBackpressure,
 			"the query nodes of collection %q lack the memory to load more rows; "+
