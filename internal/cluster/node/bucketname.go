@@ -34,9 +34,25 @@ func (p *process) recordBucketName(ctx context.Context, hasVerifyingPeer bool) e
 		err = p.createBucketMarker(ctx, catalog.NamedMarkerKey)
 	}
 	if err == nil && isAccepted {
-		err = objstore.Delete(ctx, p.store, catalog.AcceptedMarkerKey)
+		err = p.completeAcceptance(ctx)
 	}
 	return err
+}
+
+// completeAcceptance deletes the optional objects that describe chunks by their sequences, and then the marker. A restored
+// log uses the sequences above its end again. An object from before the restore would then overstate the age of those
+// chunks, or omit their request IDs, and a resend could apply twice.
+func (p *process) completeAcceptance(ctx context.Context) error {
+	for _, prefix := range []string{catalog.AgedEndsPrefix, catalog.CheckpointsPrefix} {
+		objects, err := objstore.List(ctx, p.store, prefix, "", 0)
+		for index := 0; err == nil && index < len(objects); index++ {
+			err = objstore.Delete(ctx, p.store, objects[index].Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return objstore.Delete(ctx, p.store, catalog.AcceptedMarkerKey)
 }
 
 // recordNameAndEndpoint cannot tell a replica at another endpoint from a new address of the same store, so an operator

@@ -12,8 +12,14 @@ import (
 // An aged end states that every chunk below it is at least as old as the age in its key. That stays true at any later
 // time, so a reader compares no clocks.
 
+// The objects under these prefixes are optional, and describe chunks by their sequences.
+const (
+	AgedEndsPrefix    = "trim/aged-ends/"
+	CheckpointsPrefix = "trim/checkpoints/"
+)
+
 func locateAgedEnd(log uint32, age time.Duration) location {
-	return location{key: fmt.Sprintf("trim/aged-ends/%d/%d", log, age/time.Second), kind: format.KindCounter}
+	return location{key: fmt.Sprintf("%s%d/%d", AgedEndsPrefix, log, age/time.Second), kind: format.KindCounter}
 }
 
 // ReadAgedEnd returns 0 if the counter for age is absent or corrupt.

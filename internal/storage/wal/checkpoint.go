@@ -22,7 +22,9 @@ const (
 	maxMissingCheckpointReads = 4
 )
 
-func formatCheckpointPrefix(log uint32) string { return fmt.Sprintf("trim/checkpoints/%d/", log) }
+func formatCheckpointPrefix(log uint32) string {
+	return fmt.Sprintf("%s%d/", catalog.CheckpointsPrefix, log)
+}
 
 func formatCheckpointKey(log uint32, end uint64) string {
 	return fmt.Sprintf("%s%016d", formatCheckpointPrefix(log), end)
