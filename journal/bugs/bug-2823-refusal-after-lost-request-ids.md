@@ -19,5 +19,11 @@ If nothing remains, a write waits up to 500 ms and is accepted.
 
 **Cost.** Counted from the code: up to five PUTs per log and minute, and none once the log has been idle for 6 minutes. A takeover reads the counters only after a loss.
 
-**Remains.** A chunk that is seconds old still costs the whole window, because a resend of its requests looks like a first attempt. Each term starts its samples anew, so one that lasts under a minute stores none.
+**Second fix.** An independent tester (a model) saw the refusal although the lost chunks had their copies. A successor and a trim now read the IDs from a copy, if the next chunk or its copy has the same owner.
+A copy alone proves nothing: a fenced owner can leave one at the key of a fence, and its IDs would acknowledge resends whose rows no chunk has. The rules for acknowledgements are unchanged.
+
+Two tests of `copied_ids_test.go` fail without it, and the third checks a fenced owner's copy. The earlier tests of lost IDs now delete the copies too, and keep their assertions.
+On real processes, three flushed chunks were deleted at a crash of their owner. 0.8.0 refused a new keyed insert and all 20 resends; now each resend returned its original key. It costs up to 5 GETs per unreadable chunk.
+
+**Remains.** A chunk can have no copy, or be the last of its term. One that is seconds old then still costs the whole window, because a resend of its requests looks like a first attempt. Each term starts its samples anew, so one that lasts under a minute stores none.
 `TestKnownBugLossOfRecentRequestIDsRefusesNewWrites` is an expected failure.

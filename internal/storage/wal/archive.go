@@ -224,7 +224,8 @@ func FindCorruptArchives(ctx context.Context, store objstore.Store, log uint32) 
 	return faults, nil
 }
 
-// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields no ID.
+// readRequestIDs reads the indexes of the chunks in [from, end). An absent or faulty chunk yields the IDs of its copy,
+// or none.
 func (b bucketLog) readRequestIDs(
 	ctx context.Context, from, end uint64,
 ) (_ *chunk.RequestArchive, faultySequences []uint64, _ error) {
@@ -235,6 +236,9 @@ func (b bucketLog) readRequestIDs(
 	for offset := range end - from + 1 {
 		group.Go(func() (err error) {
 			indexes[offset], err = b.readOptionalIndex(ctx, from+offset)
+			if err == nil && indexes[offset] == nil && from+offset < end {
+				indexes[offset], err = b.readConfirmedCopyIndex(ctx, from+offset)
+			}
 			return err
 		})
 	}

@@ -12,6 +12,12 @@ import (
 
 // appendNumberedRequests writes the chunks between the first fence and end. The request ID of each is its sequence.
 func (c *testCluster) appendNumberedRequests(end uint64) {
+	c.appendCopiedRequests(end)
+	require.NoError(c, bucketLog{c.store, c.catalog, testLog}.deleteCopies(c.ctx, firstSequence, end))
+}
+
+// appendCopiedRequests is appendNumberedRequests, but keeps the copies of the chunks.
+func (c *testCluster) appendCopiedRequests(end uint64) {
 	for expected := uint64(firstSequence + 1); expected < end; expected++ {
 		sequence, err := c.resendRequest(expected)
 		require.NoError(c, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/internal/dev/knownbug"
+	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
 )
 
@@ -72,6 +73,7 @@ func TestExpiredLossDoesNotShortenTheRefusalForARecentOne(t *testing.T) {
 		owner.kill()
 		c.replaceObject(formatTestKey(5), nil)
 		c.replaceObject(formatTestKey(recentSequence), nil)
+		c.replaceObject(catalog.FormatChunkCopyKey(testLog, recentSequence), nil)
 		c.startOwnerOfShards("b", Limits{}, makeShard(testCollection, end))
 		time.Sleep(ResendWindow - 20*time.Second)
 		c.requireRefusedResends(100)

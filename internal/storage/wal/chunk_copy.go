@@ -113,6 +113,25 @@ func (b bucketLog) readCopy(ctx context.Context, sequence uint64) (object []byte
 	return object, stored, nil
 }
 
+// readConfirmedCopyIndex returns the index of a copy whose chunk was logged, or nil. An owner sends a chunk or its copy
+// only after it has created the previous chunk, so either one is the proof. Without it, the key may have held a fence.
+func (b bucketLog) readConfirmedCopyIndex(ctx context.Context, sequence uint64) (*chunk.Index, error) {
+	object, copied, err := b.readCopy(ctx, sequence)
+	if object == nil {
+		return nil, err
+	}
+	successor, err := b.readOptionalIndex(ctx, sequence+1)
+	if err == nil && successor == nil {
+		var next storedChunk
+		_, next, err = b.readCopy(ctx, sequence+1)
+		successor = next.index
+	}
+	if successor == nil || successor.OwnerNonce != copied.index.OwnerNonce {
+		return nil, err
+	}
+	return copied.index, nil
+}
+
 // planCopy returns a replacement without data unless the faulty chunk has a copy that fits its neighbors.
 func (b bucketLog) planCopy(ctx context.Context, fault Fault, successor *chunk.Index) (replacement, error) {
 	object, copied, err := b.readCopy(ctx, fault.Sequence)
