@@ -42,7 +42,8 @@ type ObjectInfo struct {
 // is ambiguous: it may have been applied, or may be applied later.
 type Store interface {
 	Get(ctx context.Context, key string) (data []byte, etag string, err error)
-	// GetRange fills buffer from offset, and returns fewer bytes only at the end of the object.
+	// GetRange fills buffer from offset, and returns fewer bytes only at the end of the object. With an error, it
+	// returns the count of the bytes that it has received.
 	GetRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error)
 	Put(ctx context.Context, key string, data []byte, options PutOptions) (etag string, err error)
 	// Delete succeeds for an absent key.

@@ -58,10 +58,12 @@ func Read(ctx context.Context, store Store, key string) (data []byte, etag strin
 	return data, etag, err
 }
 
-// ReadRange is Store.GetRange with retries.
+// ReadRange is Store.GetRange with retries. Each attempt continues after the bytes of the earlier ones, because
+// concurrent reads that share a slow link would otherwise all time out forever.
 func ReadRange(ctx context.Context, store Store, key string, offset int64, buffer []byte) (byteCount int, err error) {
 	err = retryRead(ctx, len(buffer), func(ctx context.Context) error {
-		byteCount, err = store.GetRange(ctx, key, offset, buffer)
+		receivedCount, err := store.GetRange(ctx, key, offset+int64(byteCount), buffer[byteCount:])
+		byteCount += receivedCount
 		return err
 	})
 	return byteCount, err
