@@ -699,8 +699,10 @@ func (x *RetrainCollectionRequest) GetName() string {
 }
 
 type RepairRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Apply         bool                   `protobuf:"varint,1,opt,name=apply,proto3" json:"apply,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Apply bool                   `protobuf:"varint,1,opt,name=apply,proto3" json:"apply,omitempty"`
+	// If set, no other remedy with a loss is applied. It needs RepairResult.accepts_approval.
+	Approval      *RepairApproval `protobuf:"bytes,2,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,18 +744,72 @@ func (x *RepairRequest) GetApply() bool {
 	return false
 }
 
-type RepairResult struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Repaired []*Damage              `protobuf:"bytes,1,rep,name=repaired,proto3" json:"repaired,omitempty"`
-	// Without apply, this is the plan.
-	Remaining     []*Damage `protobuf:"bytes,2,rep,name=remaining,proto3" json:"remaining,omitempty"`
+func (x *RepairRequest) GetApproval() *RepairApproval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
+type RepairApproval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries of the caller's plan that lose data.
+	Losses        []*Damage `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *RepairApproval) Reset() {
+	*x = RepairApproval{}
+	mi := &file_seguepb_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairApproval) ProtoMessage() {}
+
+func (x *RepairApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_seguepb_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairApproval.ProtoReflect.Descriptor instead.
+func (*RepairApproval) Descriptor() ([]byte, []int) {
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RepairApproval) GetLosses() []*Damage {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+type RepairResult struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Repaired []*Damage              `protobuf:"bytes,1,rep,name=repaired,proto3" json:"repaired,omitempty"`
+	// Without apply, this is the plan.
+	Remaining []*Damage `protobuf:"bytes,2,rep,name=remaining,proto3" json:"remaining,omitempty"`
+	// Set in a plan. A leader up to 0.8.0 refuses RepairRequest.approval.
+	AcceptsApproval bool `protobuf:"varint,3,opt,name=accepts_approval,json=acceptsApproval,proto3" json:"accepts_approval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *RepairResult) Reset() {
 	*x = RepairResult{}
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +821,7 @@ func (x *RepairResult) String() string {
 func (*RepairResult) ProtoMessage() {}
 
 func (x *RepairResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[12]
+	mi := &file_seguepb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +834,7 @@ func (x *RepairResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResult.ProtoReflect.Descriptor instead.
 func (*RepairResult) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{12}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RepairResult) GetRepaired() []*Damage {
@@ -795,6 +851,13 @@ func (x *RepairResult) GetRemaining() []*Damage {
 	return nil
 }
 
+func (x *RepairResult) GetAcceptsApproval() bool {
+	if x != nil {
+		return x.AcceptsApproval
+	}
+	return false
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -806,7 +869,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +881,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[13]
+	mi := &file_seguepb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +894,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{13}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRequest) GetName() string {
@@ -860,7 +923,7 @@ type SnapshotStatus struct {
 
 func (x *SnapshotStatus) Reset() {
 	*x = SnapshotStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[14]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +935,7 @@ func (x *SnapshotStatus) String() string {
 func (*SnapshotStatus) ProtoMessage() {}
 
 func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[14]
+	mi := &file_seguepb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +948,7 @@ func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStatus.ProtoReflect.Descriptor instead.
 func (*SnapshotStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{14}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotStatus) GetName() string {
@@ -925,7 +988,7 @@ type SnapshotList struct {
 
 func (x *SnapshotList) Reset() {
 	*x = SnapshotList{}
-	mi := &file_seguepb_admin_proto_msgTypes[15]
+	mi := &file_seguepb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1000,7 @@ func (x *SnapshotList) String() string {
 func (*SnapshotList) ProtoMessage() {}
 
 func (x *SnapshotList) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[15]
+	mi := &file_seguepb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1013,7 @@ func (x *SnapshotList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotList.ProtoReflect.Descriptor instead.
 func (*SnapshotList) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{15}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotList) GetSnapshots() []*SnapshotStatus {
@@ -968,7 +1031,7 @@ type ListDroppedCollectionsRequest struct {
 
 func (x *ListDroppedCollectionsRequest) Reset() {
 	*x = ListDroppedCollectionsRequest{}
-	mi := &file_seguepb_admin_proto_msgTypes[16]
+	mi := &file_seguepb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1043,7 @@ func (x *ListDroppedCollectionsRequest) String() string {
 func (*ListDroppedCollectionsRequest) ProtoMessage() {}
 
 func (x *ListDroppedCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[16]
+	mi := &file_seguepb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1056,7 @@ func (x *ListDroppedCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDroppedCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDroppedCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{16}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type UndropCollectionRequest struct {
@@ -1006,7 +1069,7 @@ type UndropCollectionRequest struct {
 
 func (x *UndropCollectionRequest) Reset() {
 	*x = UndropCollectionRequest{}
-	mi := &file_seguepb_admin_proto_msgTypes[17]
+	mi := &file_seguepb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1081,7 @@ func (x *UndropCollectionRequest) String() string {
 func (*UndropCollectionRequest) ProtoMessage() {}
 
 func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[17]
+	mi := &file_seguepb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1094,7 @@ func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*UndropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{17}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UndropCollectionRequest) GetCollectionId() uint64 {
@@ -1063,7 +1126,7 @@ type DroppedCollectionStatus struct {
 
 func (x *DroppedCollectionStatus) Reset() {
 	*x = DroppedCollectionStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[18]
+	mi := &file_seguepb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1138,7 @@ func (x *DroppedCollectionStatus) String() string {
 func (*DroppedCollectionStatus) ProtoMessage() {}
 
 func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[18]
+	mi := &file_seguepb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1151,7 @@ func (x *DroppedCollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionStatus.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{18}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DroppedCollectionStatus) GetName() string {
@@ -1136,7 +1199,7 @@ type DroppedCollectionList struct {
 
 func (x *DroppedCollectionList) Reset() {
 	*x = DroppedCollectionList{}
-	mi := &file_seguepb_admin_proto_msgTypes[19]
+	mi := &file_seguepb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1211,7 @@ func (x *DroppedCollectionList) String() string {
 func (*DroppedCollectionList) ProtoMessage() {}
 
 func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[19]
+	mi := &file_seguepb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1224,7 @@ func (x *DroppedCollectionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedCollectionList.ProtoReflect.Descriptor instead.
 func (*DroppedCollectionList) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{19}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DroppedCollectionList) GetCollections() []*DroppedCollectionStatus {
@@ -1196,7 +1259,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[20]
+	mi := &file_seguepb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1271,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[20]
+	mi := &file_seguepb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1284,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{20}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetRegistration() *NodeRegistration {
@@ -1336,7 +1399,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[21]
+	mi := &file_seguepb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1411,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[21]
+	mi := &file_seguepb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1424,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{21}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectionStatus) GetName() string {
@@ -1417,7 +1480,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[22]
+	mi := &file_seguepb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1492,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[22]
+	mi := &file_seguepb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1505,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{22}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardStatus) GetId() uint32 {
@@ -1520,7 +1583,7 @@ type StorageStatus struct {
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[23]
+	mi := &file_seguepb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1595,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[23]
+	mi := &file_seguepb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1608,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{23}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StorageStatus) GetSegmentCounts() map[uint32]uint64 {
@@ -1685,7 +1748,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seguepb_admin_proto_msgTypes[24]
+	mi := &file_seguepb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1760,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seguepb_admin_proto_msgTypes[24]
+	mi := &file_seguepb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1773,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seguepb_admin_proto_rawDescGZIP(), []int{24}
+	return file_seguepb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1914,12 +1977,16 @@ const file_seguepb_admin_proto_rawDesc = "" +
 	"\a_pausedB\x19\n" +
 	"\x17_limit_bytes_per_second\".\n" +
 	"\x18RetrainCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"%\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"X\n" +
 	"\rRepairRequest\x12\x14\n" +
-	"\x05apply\x18\x01 \x01(\bR\x05apply\"f\n" +
+	"\x05apply\x18\x01 \x01(\bR\x05apply\x121\n" +
+	"\bapproval\x18\x02 \x01(\v2\x15.segue.RepairApprovalR\bapproval\"7\n" +
+	"\x0eRepairApproval\x12%\n" +
+	"\x06losses\x18\x01 \x03(\v2\r.segue.DamageR\x06losses\"\x91\x01\n" +
 	"\fRepairResult\x12)\n" +
 	"\brepaired\x18\x01 \x03(\v2\r.segue.DamageR\brepaired\x12+\n" +
-	"\tremaining\x18\x02 \x03(\v2\r.segue.DamageR\tremaining\"N\n" +
+	"\tremaining\x18\x02 \x03(\v2\r.segue.DamageR\tremaining\x12)\n" +
+	"\x10accepts_approval\x18\x03 \x01(\bR\x0facceptsApproval\"N\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcollection_name\x18\x02 \x01(\tR\x0ecollectionName\"\x94\x01\n" +
@@ -2054,7 +2121,7 @@ func file_seguepb_admin_proto_rawDescGZIP() []byte {
 	return file_seguepb_admin_proto_rawDescData
 }
 
-var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_seguepb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_seguepb_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),              // 0: segue.GetStatusRequest
 	(*FinalizeUpgradeRequest)(nil),        // 1: segue.FinalizeUpgradeRequest
@@ -2068,90 +2135,93 @@ var file_seguepb_admin_proto_goTypes = []any{
 	(*SetConversionRequest)(nil),          // 9: segue.SetConversionRequest
 	(*RetrainCollectionRequest)(nil),      // 10: segue.RetrainCollectionRequest
 	(*RepairRequest)(nil),                 // 11: segue.RepairRequest
-	(*RepairResult)(nil),                  // 12: segue.RepairResult
-	(*SnapshotRequest)(nil),               // 13: segue.SnapshotRequest
-	(*SnapshotStatus)(nil),                // 14: segue.SnapshotStatus
-	(*SnapshotList)(nil),                  // 15: segue.SnapshotList
-	(*ListDroppedCollectionsRequest)(nil), // 16: segue.ListDroppedCollectionsRequest
-	(*UndropCollectionRequest)(nil),       // 17: segue.UndropCollectionRequest
-	(*DroppedCollectionStatus)(nil),       // 18: segue.DroppedCollectionStatus
-	(*DroppedCollectionList)(nil),         // 19: segue.DroppedCollectionList
-	(*NodeStatus)(nil),                    // 20: segue.NodeStatus
-	(*CollectionStatus)(nil),              // 21: segue.CollectionStatus
-	(*ShardStatus)(nil),                   // 22: segue.ShardStatus
-	(*StorageStatus)(nil),                 // 23: segue.StorageStatus
-	(*ClusterStatus)(nil),                 // 24: segue.ClusterStatus
-	nil,                                   // 25: segue.Rehearsal.ComparisonsEntry
-	nil,                                   // 26: segue.StorageStatus.SegmentCountsEntry
-	nil,                                   // 27: segue.StorageStatus.BytesByVersionEntry
-	(*Damage)(nil),                        // 28: segue.Damage
-	(*NodeRegistration)(nil),              // 29: segue.NodeRegistration
-	(*RequestCounts)(nil),                 // 30: segue.RequestCounts
-	(*RecallStatus)(nil),                  // 31: segue.RecallStatus
-	(*RehearsalComparison)(nil),           // 32: segue.RehearsalComparison
-	(*CollectionRequest)(nil),             // 33: segue.CollectionRequest
-	(*CatalogChange)(nil),                 // 34: segue.CatalogChange
-	(*CollectionState)(nil),               // 35: segue.CollectionState
+	(*RepairApproval)(nil),                // 12: segue.RepairApproval
+	(*RepairResult)(nil),                  // 13: segue.RepairResult
+	(*SnapshotRequest)(nil),               // 14: segue.SnapshotRequest
+	(*SnapshotStatus)(nil),                // 15: segue.SnapshotStatus
+	(*SnapshotList)(nil),                  // 16: segue.SnapshotList
+	(*ListDroppedCollectionsRequest)(nil), // 17: segue.ListDroppedCollectionsRequest
+	(*UndropCollectionRequest)(nil),       // 18: segue.UndropCollectionRequest
+	(*DroppedCollectionStatus)(nil),       // 19: segue.DroppedCollectionStatus
+	(*DroppedCollectionList)(nil),         // 20: segue.DroppedCollectionList
+	(*NodeStatus)(nil),                    // 21: segue.NodeStatus
+	(*CollectionStatus)(nil),              // 22: segue.CollectionStatus
+	(*ShardStatus)(nil),                   // 23: segue.ShardStatus
+	(*StorageStatus)(nil),                 // 24: segue.StorageStatus
+	(*ClusterStatus)(nil),                 // 25: segue.ClusterStatus
+	nil,                                   // 26: segue.Rehearsal.ComparisonsEntry
+	nil,                                   // 27: segue.StorageStatus.SegmentCountsEntry
+	nil,                                   // 28: segue.StorageStatus.BytesByVersionEntry
+	(*Damage)(nil),                        // 29: segue.Damage
+	(*NodeRegistration)(nil),              // 30: segue.NodeRegistration
+	(*RequestCounts)(nil),                 // 31: segue.RequestCounts
+	(*RecallStatus)(nil),                  // 32: segue.RecallStatus
+	(*RehearsalComparison)(nil),           // 33: segue.RehearsalComparison
+	(*CollectionRequest)(nil),             // 34: segue.CollectionRequest
+	(*CatalogChange)(nil),                 // 35: segue.CatalogChange
+	(*CollectionState)(nil),               // 36: segue.CollectionState
 }
 var file_seguepb_admin_proto_depIdxs = []int32{
-	25, // 0: segue.Rehearsal.comparisons:type_name -> segue.Rehearsal.ComparisonsEntry
+	26, // 0: segue.Rehearsal.comparisons:type_name -> segue.Rehearsal.ComparisonsEntry
 	4,  // 1: segue.Rehearsal.nodes:type_name -> segue.NodeForecast
-	28, // 2: segue.RepairResult.repaired:type_name -> segue.Damage
-	28, // 3: segue.RepairResult.remaining:type_name -> segue.Damage
-	14, // 4: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
-	18, // 5: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
-	29, // 6: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
-	30, // 7: segue.NodeStatus.request_counts:type_name -> segue.RequestCounts
-	22, // 8: segue.CollectionStatus.shards:type_name -> segue.ShardStatus
-	26, // 9: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
-	27, // 10: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
-	20, // 11: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
-	23, // 12: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
-	28, // 13: segue.ClusterStatus.damages:type_name -> segue.Damage
-	31, // 14: segue.ClusterStatus.recalls:type_name -> segue.RecallStatus
-	21, // 15: segue.ClusterStatus.collections:type_name -> segue.CollectionStatus
-	32, // 16: segue.Rehearsal.ComparisonsEntry.value:type_name -> segue.RehearsalComparison
-	0,  // 17: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
-	0,  // 18: segue.Admin.GetDetailedStatus:input_type -> segue.GetStatusRequest
-	1,  // 19: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
-	2,  // 20: segue.Admin.RehearseUpgrade:input_type -> segue.RehearsalRequest
-	5,  // 21: segue.Admin.SetConversionOrder:input_type -> segue.ConversionOrderRequest
-	6,  // 22: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
-	7,  // 23: segue.Admin.Downgrade:input_type -> segue.DowngradeRequest
-	8,  // 24: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
-	9,  // 25: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
-	11, // 26: segue.Admin.Repair:input_type -> segue.RepairRequest
-	13, // 27: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
-	13, // 28: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
-	13, // 29: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
-	13, // 30: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
-	16, // 31: segue.Admin.ListDroppedCollections:input_type -> segue.ListDroppedCollectionsRequest
-	17, // 32: segue.Admin.UndropCollection:input_type -> segue.UndropCollectionRequest
-	33, // 33: segue.Admin.PurgeCollection:input_type -> segue.CollectionRequest
-	10, // 34: segue.Admin.RetrainCollection:input_type -> segue.RetrainCollectionRequest
-	24, // 35: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
-	24, // 36: segue.Admin.GetDetailedStatus:output_type -> segue.ClusterStatus
-	24, // 37: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
-	3,  // 38: segue.Admin.RehearseUpgrade:output_type -> segue.Rehearsal
-	24, // 39: segue.Admin.SetConversionOrder:output_type -> segue.ClusterStatus
-	24, // 40: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
-	24, // 41: segue.Admin.Downgrade:output_type -> segue.ClusterStatus
-	24, // 42: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
-	24, // 43: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
-	12, // 44: segue.Admin.Repair:output_type -> segue.RepairResult
-	15, // 45: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
-	15, // 46: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
-	15, // 47: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
-	15, // 48: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
-	19, // 49: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
-	34, // 50: segue.Admin.UndropCollection:output_type -> segue.CatalogChange
-	34, // 51: segue.Admin.PurgeCollection:output_type -> segue.CatalogChange
-	35, // 52: segue.Admin.RetrainCollection:output_type -> segue.CollectionState
-	35, // [35:53] is the sub-list for method output_type
-	17, // [17:35] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 2: segue.RepairRequest.approval:type_name -> segue.RepairApproval
+	29, // 3: segue.RepairApproval.losses:type_name -> segue.Damage
+	29, // 4: segue.RepairResult.repaired:type_name -> segue.Damage
+	29, // 5: segue.RepairResult.remaining:type_name -> segue.Damage
+	15, // 6: segue.SnapshotList.snapshots:type_name -> segue.SnapshotStatus
+	19, // 7: segue.DroppedCollectionList.collections:type_name -> segue.DroppedCollectionStatus
+	30, // 8: segue.NodeStatus.registration:type_name -> segue.NodeRegistration
+	31, // 9: segue.NodeStatus.request_counts:type_name -> segue.RequestCounts
+	23, // 10: segue.CollectionStatus.shards:type_name -> segue.ShardStatus
+	27, // 11: segue.StorageStatus.segment_counts:type_name -> segue.StorageStatus.SegmentCountsEntry
+	28, // 12: segue.StorageStatus.bytes_by_version:type_name -> segue.StorageStatus.BytesByVersionEntry
+	21, // 13: segue.ClusterStatus.nodes:type_name -> segue.NodeStatus
+	24, // 14: segue.ClusterStatus.storage:type_name -> segue.StorageStatus
+	29, // 15: segue.ClusterStatus.damages:type_name -> segue.Damage
+	32, // 16: segue.ClusterStatus.recalls:type_name -> segue.RecallStatus
+	22, // 17: segue.ClusterStatus.collections:type_name -> segue.CollectionStatus
+	33, // 18: segue.Rehearsal.ComparisonsEntry.value:type_name -> segue.RehearsalComparison
+	0,  // 19: segue.Admin.GetStatus:input_type -> segue.GetStatusRequest
+	0,  // 20: segue.Admin.GetDetailedStatus:input_type -> segue.GetStatusRequest
+	1,  // 21: segue.Admin.FinalizeUpgrade:input_type -> segue.FinalizeUpgradeRequest
+	2,  // 22: segue.Admin.RehearseUpgrade:input_type -> segue.RehearsalRequest
+	5,  // 23: segue.Admin.SetConversionOrder:input_type -> segue.ConversionOrderRequest
+	6,  // 24: segue.Admin.CancelUpgrade:input_type -> segue.CancelUpgradeRequest
+	7,  // 25: segue.Admin.Downgrade:input_type -> segue.DowngradeRequest
+	8,  // 26: segue.Admin.DrainNodes:input_type -> segue.DrainNodesRequest
+	9,  // 27: segue.Admin.SetConversion:input_type -> segue.SetConversionRequest
+	11, // 28: segue.Admin.Repair:input_type -> segue.RepairRequest
+	14, // 29: segue.Admin.CreateSnapshot:input_type -> segue.SnapshotRequest
+	14, // 30: segue.Admin.ListSnapshots:input_type -> segue.SnapshotRequest
+	14, // 31: segue.Admin.RestoreSnapshot:input_type -> segue.SnapshotRequest
+	14, // 32: segue.Admin.DropSnapshot:input_type -> segue.SnapshotRequest
+	17, // 33: segue.Admin.ListDroppedCollections:input_type -> segue.ListDroppedCollectionsRequest
+	18, // 34: segue.Admin.UndropCollection:input_type -> segue.UndropCollectionRequest
+	34, // 35: segue.Admin.PurgeCollection:input_type -> segue.CollectionRequest
+	10, // 36: segue.Admin.RetrainCollection:input_type -> segue.RetrainCollectionRequest
+	25, // 37: segue.Admin.GetStatus:output_type -> segue.ClusterStatus
+	25, // 38: segue.Admin.GetDetailedStatus:output_type -> segue.ClusterStatus
+	25, // 39: segue.Admin.FinalizeUpgrade:output_type -> segue.ClusterStatus
+	3,  // 40: segue.Admin.RehearseUpgrade:output_type -> segue.Rehearsal
+	25, // 41: segue.Admin.SetConversionOrder:output_type -> segue.ClusterStatus
+	25, // 42: segue.Admin.CancelUpgrade:output_type -> segue.ClusterStatus
+	25, // 43: segue.Admin.Downgrade:output_type -> segue.ClusterStatus
+	25, // 44: segue.Admin.DrainNodes:output_type -> segue.ClusterStatus
+	25, // 45: segue.Admin.SetConversion:output_type -> segue.ClusterStatus
+	13, // 46: segue.Admin.Repair:output_type -> segue.RepairResult
+	16, // 47: segue.Admin.CreateSnapshot:output_type -> segue.SnapshotList
+	16, // 48: segue.Admin.ListSnapshots:output_type -> segue.SnapshotList
+	16, // 49: segue.Admin.RestoreSnapshot:output_type -> segue.SnapshotList
+	16, // 50: segue.Admin.DropSnapshot:output_type -> segue.SnapshotList
+	20, // 51: segue.Admin.ListDroppedCollections:output_type -> segue.DroppedCollectionList
+	35, // 52: segue.Admin.UndropCollection:output_type -> segue.CatalogChange
+	35, // 53: segue.Admin.PurgeCollection:output_type -> segue.CatalogChange
+	36, // 54: segue.Admin.RetrainCollection:output_type -> segue.CollectionState
+	37, // [37:55] is the sub-list for method output_type
+	19, // [19:37] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_seguepb_admin_proto_init() }
@@ -2170,7 +2240,7 @@ func file_seguepb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seguepb_admin_proto_rawDesc), len(file_seguepb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,7 @@
 | The plan's digest as an argument | It is a new setting, and protects only those who pass it. |
 | Refuse every loss without a stored plan | A container without a writable directory could never repair, and a script that passes only `--yes` has consented to any plan. |
 
-It does not cover a preview from another machine or account, or an object that is lost while `--yes` runs, between its check and the leader's audit.
+It does not cover a preview from another machine or account. [BUG-3762](bug-3762-repair-applies-a-loss-after-a-failed-audit.md) closed the interval between its check and the leader's audit.
 
 ## Wrong answers
 

@@ -24,6 +24,13 @@ func (p Plan) PermitsRemedy(damage *seguepb.Damage) bool {
 	})
 }
 
+// RestrictTo returns a copy of p without the losses that approval lacks. A nil approval has every loss.
+func (p Plan) RestrictTo(approval *seguepb.RepairApproval) Plan {
+	return slices.DeleteFunc(slices.Clone(p), func(damage *seguepb.Damage) bool {
+		return approval != nil && !Plan(approval.GetLosses()).PermitsRemedy(damage)
+	})
+}
+
 func isSameFinding(left, right *seguepb.Damage) bool {
 	return left.GetKey() == right.GetKey() && left.GetProblem() == right.GetProblem()
 }

@@ -15,9 +15,11 @@ import (
 const repairConcurrency = 8
 
 // Repair audits the catalog and every collection, which gives the plan. verifyFiles adds the checksum of every file.
-// With apply, it then applies the remedies that the plan permits. A failed audit or remedy is a remaining damage,
-// so that it neither hides the applied remedies nor blocks those of other collections.
-func (a *Auditor) Repair(ctx context.Context, apply, verifyFiles bool) (*seguepb.RepairResult, error) {
+// With apply, it then applies the remedies that the plan and approval permit. A failed audit or remedy is a remaining
+// damage, so that it neither hides the applied remedies nor blocks those of other collections.
+func (a *Auditor) Repair(
+	ctx context.Context, apply, verifyFiles bool, approval *seguepb.RepairApproval,
+) (*seguepb.RepairResult, error) {
 	if err := ignoreDamage(a.sweepBucket(ctx)); err != nil {
 		return nil, err
 	}
@@ -27,7 +29,7 @@ func (a *Auditor) Repair(ctx context.Context, apply, verifyFiles bool) (*seguepb
 	if !apply || len(plan) == 0 {
 		return result, ctx.Err()
 	}
-	if slices.ContainsFunc(plan, (*seguepb.Damage).GetLosesData) {
+	if plan = plan.RestrictTo(approval); slices.ContainsFunc(plan, (*seguepb.Damage).GetLosesData) {
 		if err := syncutil.SleepOrError(ctx, confirmationDelay); err != nil {
 			return nil, err
 		}

@@ -60,7 +60,7 @@ func (c *testCluster) listDamagedKeys() (keys []string) {
 }
 
 func (c *testCluster) repair() *seguepb.RepairResult {
-	result, err := c.manager.RepairCatalog(c.t.Context(), true, false)
+	result, err := c.manager.RepairCatalog(c.t.Context(), true, false, nil)
 	require.NoError(c.t, err)
 	return result
 }

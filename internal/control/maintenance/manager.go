@@ -162,8 +162,10 @@ func (m *Manager) AcquireBudget(ctx context.Context, request *seguepb.BudgetRequ
 func (m *Manager) ListDamages() []*seguepb.Damage { return m.auditor.ListDamages() }
 
 // RepairCatalog is audit.Auditor.Repair. A final result without damage also covers the trim points.
-func (m *Manager) RepairCatalog(ctx context.Context, apply, verifyFiles bool) (*seguepb.RepairResult, error) {
-	result, err := m.auditor.Repair(ctx, apply, verifyFiles)
+func (m *Manager) RepairCatalog(
+	ctx context.Context, apply, verifyFiles bool, approval *seguepb.RepairApproval,
+) (*seguepb.RepairResult, error) {
+	result, err := m.auditor.Repair(ctx, apply, verifyFiles, approval)
 	if err == nil && len(result.Remaining) == 0 && (apply || verifyFiles) {
 		m.waitForTrimPoints(ctx)
 	}

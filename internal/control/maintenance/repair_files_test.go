@@ -57,7 +57,7 @@ func TestRepairKeepsAFileWhoseReadsFailForASecond(t *testing.T) {
 			}
 			return apply()
 		})
-		result, err := c.manager.RepairCatalog(t.Context(), true, true)
+		result, err := c.manager.RepairCatalog(t.Context(), true, true, nil)
 		require.NoError(t, err)
 		require.Empty(t, result.GetRepaired())
 		c.requireRecovered(1)

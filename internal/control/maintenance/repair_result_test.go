@@ -40,7 +40,7 @@ func TestRepairReportsNoDamageOnlyAfterALostTrimPointIsRewritten(t *testing.T) {
 		expected := c.getTrimPoint()
 		require.Greater(t, expected, uint64(1))
 		c.failOver(func() { c.replaceObject(catalog.FormatTrimKey(0), nil) })
-		result, err := c.manager.RepairCatalog(t.Context(), false, true)
+		result, err := c.manager.RepairCatalog(t.Context(), false, true, nil)
 		require.NoError(t, err)
 		require.Empty(t, result.GetRemaining())
 		require.Equal(t, expected, c.getTrimPoint())

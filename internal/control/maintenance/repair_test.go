@@ -79,7 +79,7 @@ func TestRepairOfALostSegmentKeepsTheOtherRows(t *testing.T) {
 		c.forgetRows(c.expected[1], segment)
 		c.forgetRows(snapshotRows, segment)
 		c.corruptObject(segment.GetFiles()[0].GetKey())
-		plan, err := c.manager.RepairCatalog(t.Context(), false, true)
+		plan, err := c.manager.RepairCatalog(t.Context(), false, true, nil)
 		require.NoError(t, err)
 		require.Len(t, plan.GetRemaining(), 1)
 		require.Contains(t, plan.GetRemaining()[0].GetRemedy(), "loses up to 100 rows")

@@ -38,13 +38,23 @@ func (c *Client) Repair(ctx context.Context, apply bool) (*seguepb.RepairResult,
 	return c.ApplyRepair(ctx, plan)
 }
 
-// ApplyRepair applies the remedies, unless plan has none. The call is not retried, because a repetition would not
-// report what the first attempt has lost. If it fails, ApplyRepair returns plan with the error.
+// ApplyRepair applies the remedies, unless plan has none. The leader audits again, and from 0.9.0 on applies no loss
+// that plan lacks. The call is not retried, because a repetition would not report what the first attempt has lost.
+// If it fails, ApplyRepair returns plan with the error.
 func (c *Client) ApplyRepair(ctx context.Context, plan *seguepb.RepairResult) (*seguepb.RepairResult, error) {
 	if len(plan.GetRemaining()) == 0 {
 		return plan, nil
 	}
-	result, err := c.service.Repair(ctx, &seguepb.RepairRequest{Apply: true})
+	request := &seguepb.RepairRequest{Apply: true}
+	if plan.GetAcceptsApproval() {
+		request.Approval = &seguepb.RepairApproval{}
+		for _, damage := range plan.GetRemaining() {
+			if damage.GetLosesData() {
+				request.Approval.Losses = append(request.Approval.Losses, damage)
+			}
+		}
+	}
+	result, err := c.service.Repair(ctx, request)
 	if err != nil {
 		return plan, fmt.Errorf("the repair was interrupted, and any remedy of its plan may have been applied: %w", err)
 	}

@@ -26,17 +26,21 @@ func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest
 			return nil, err
 		}
 		plan, err := t.planRepair(ctx)
-		if err != nil || !request.GetApply() || len(plan.Remaining) == 0 {
-			return plan, err
+		if err != nil {
+			return nil, err
 		}
+		if plan.AcceptsApproval = true; !request.GetApply() || len(plan.Remaining) == 0 {
+			return plan, nil
+		}
+		approvedPlan := audit.Plan(plan.Remaining).RestrictTo(request.GetApproval())
 		lossMarkSwapCount := t.mirror.GetLossMarkSwapCount()
-		result, err := t.maintainer.RepairCatalog(ctx, true, false)
+		result, err := t.maintainer.RepairCatalog(ctx, true, false, request.GetApproval())
 		if err != nil {
 			return nil, err
 		}
 		t.visitLogs(
 			result,
-			func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, plan.Remaining) },
+			func(log uint32) *seguepb.RepairResult { return t.applyLogRemedies(ctx, log, approvedPlan) },
 		)
 		if t.mirror.GetLossMarkSwapCount() != lossMarkSwapCount {
 			t.editor.finishLossMarks(ctx, result)
@@ -55,7 +59,7 @@ func (c *coordinator) Repair(ctx context.Context, request *seguepb.RepairRequest
 
 // planRepair returns the result of a call without apply.
 func (t *term) planRepair(ctx context.Context) (*seguepb.RepairResult, error) {
-	plan, err := t.maintainer.RepairCatalog(ctx, false, false)
+	plan, err := t.maintainer.RepairCatalog(ctx, false, false, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +68,7 @@ func (t *term) planRepair(ctx context.Context) (*seguepb.RepairResult, error) {
 		return plan, ctx.Err()
 	}
 	// This reads the whole bucket, so it must not delay the repair of damage that is known.
-	return t.maintainer.RepairCatalog(ctx, false, true)
+	return t.maintainer.RepairCatalog(ctx, false, true, nil)
 }
 
 // visitLogs adds the result of visit for each log, unless the directory is damaged: their owners need it.

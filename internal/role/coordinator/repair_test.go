@@ -17,7 +17,9 @@ type directoryRepairer struct {
 	mirror *catalog.Mirror
 }
 
-func (r directoryRepairer) RepairCatalog(ctx context.Context, apply, _ bool) (*seguepb.RepairResult, error) {
+func (r directoryRepairer) RepairCatalog(
+	ctx context.Context, apply, _ bool, _ *seguepb.RepairApproval,
+) (*seguepb.RepairResult, error) {
 	found, reported := r.mirror.ListDamages(0), []*seguepb.Damage{{Key: catalog.DirectoryKey}}
 	switch {
 	case len(found) == 0:
