@@ -11,3 +11,9 @@
 **Tests.** `TestQueryIteratorContinuesAfterAnUnescapedKey`, `TestQueryIteratorContinuesAfterADeletedKeyOrFails`, `TestApplicationKeyBoundKeepsItsEscapes`, `TestKeyExclusionOfASearchIteratorIsVerbatim`, and `node_string_keys_are_not_escaped` in `test/knownbugs`.
 
 **Cost.** A page whose possible cursor has a quote or a backslash needs one more Strong read by key, and a second read if that row is absent. Other pages, and integer keys, need none.
+
+**The rest (0.9.0).** A deleted cursor could still be misread or refused, and one stored key could make another client's valid filter fail. For pymilvus and Java, the session timestamp now locates the cursor exactly, without those reads.
+A Node query without a limit is read as written. The tests are `TestSessionTimestampLocatesTheCursorAlsoAfterItsRowIsDeleted`, `TestStoredKeyDoesNotAffectTheOwnFilterOfAnIterator` and `TestNodeQueryWithoutALimitHasNoCursor`.
+
+**Open.** The requests of Node and Go [have no further information](../protocol/iterator-cursors.md#the-filters-length-in-the-session-timestamp-090).
+`TestKnownBugStoredKeyThatSpellsAFilterRefusesANodeQuery` and `TestKnownBugDeletedCursorOfNodeIsReadWithItsEscapes` are expected failures.

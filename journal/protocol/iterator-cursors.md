@@ -45,3 +45,22 @@ iterator was right, except for Node's [limit](../bugs/bug-3526-node-query-iterat
 An independent tester (a model) of the fix stored the key `' && tenant == 'b`. Node's valid query `id > '' && tenant == 'b'` then lost its second condition, and returned every tenant's rows.
 The wrong guess was that a stored key proves a cursor: any writer can store one. Such a page is now refused (`TestStoredKeyDoesNotReplaceTheConditionsOfAValidFilter`), and the key `a" or id > "` has moved to that test from one that asserted the bug.
 A stored key with backslashes can still move an application's own escaped bound, but removes no condition.
+
+## The filter's length in the session timestamp (0.9.0)
+
+The stored keys cannot decide two cases: a deleted cursor whose escapes form another key, and a stored key that spells a client's filter. So the third option above is now built for the SDKs that allow it.
+
+pymilvus 2.6.17 and 3.0.5, and Java 2.6.13, begin with a request that has the application's filter, a limit of 1 and no timestamp. They return its session timestamp in every page, at every consistency level.
+The 18 logical bits of that timestamp now have 1 plus the filter's length. A page of that length has no cursor, and in a longer one the length gives the cursor's range. No lookup is needed.
+
+| Option | Why not |
+| --- | --- |
+| A hash of the filter | One page in 262,143 would be taken for the filter alone. |
+| Take each request without a timestamp for the first | Go sends none in any page, and pymilvus before 2.5 may not either. The rule needs the SDK's user agent and the limit of 1. |
+
+The stored keys still decide for a timestamp of an earlier proxy, whose bits are 0, and if the page does not have the form that the length implies. An earlier proxy ignores the bits.
+The first attempt missed that Java puts a space inside each parenthesis, so its filtered iterators still failed after a delete. On real processes, six iterators of Java and pymilvus 2.6.17 that deleted each page failed before, and none after.
+A pymilvus checkpoint file has the timestamp, so it must be resumed with its own filter for the exact reading.
+
+**No fix exists for Node and Go.** Neither returns anything but the key. Node's first page for the filter `tenant == 'b'` is `id > '' && tenant == 'b'`. Its page after the key `' && tenant == 'b`, without a filter, has the same bytes,
+and the two need different rows. Either answer is wrong for one of them, so the refusal stays. A deleted cursor likewise equals an application's own escaped bound. Only a Node query without a limit is certainly no page, and it is now read as written.

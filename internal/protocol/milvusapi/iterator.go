@@ -68,7 +68,7 @@ func (p *iteratorParameters) checkCollection(collection *Collection) error {
 	return nil
 }
 
-// getSessionTimestamp returns the session_ts of a response. The SDKs need one; no guarantee depends on it.
+// getSessionTimestamp returns the session_ts of a response. The SDKs need one; no guarantee depends on its time.
 func (p *iteratorParameters) getSessionTimestamp() uint64 {
 	if !p.isIterator {
 		return 0

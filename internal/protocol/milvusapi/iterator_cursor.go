@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -15,7 +14,8 @@ import (
 )
 
 // A query iterator adds `KEY > "LAST_KEY"` to the application's filter, and no SDK escapes that key. The application's
-// own filter can have the same form with escapes, so the stored keys decide (journal/protocol/iterator-cursors.md).
+// own filter can have the same form with escapes, so the stored keys decide unless locateCursor can
+// (journal/protocol/iterator-cursors.md).
 
 // maxCursorCount bounds the positions at which a cursor is tried. A key adds one for each separator that it contains.
 const maxCursorCount = 16
@@ -28,14 +28,14 @@ type cursorSpan struct{ start, end int }
 // listCursorSpans returns the ranges of text at which the caller's SDK may have put a string key. The first one is the
 // shortest for its form.
 func listCursorSpans(ctx context.Context, keyName string, request *milvuspb.QueryRequest) (spans []cursorSpan) {
-	// The pages that skip an offset have the value false. Node sends no such parameter.
-	isPage := slices.ContainsFunc(request.GetQueryParams(), func(pair *commonpb.KeyValuePair) bool {
-		return pair.GetKey() == "iterator"
-	})
+	// The pages that skip an offset have the value false. Node sends no such parameter, but always a limit.
+	_, isPage := findQueryParameter(request, "iterator")
 	text, quote, separator := request.GetExpr(), `"`, `" and (`
 	if isNodeSDK(getHeader(ctx, userAgentHeader)) {
 		quote, separator = `'`, `' && `
-	} else if !isPage {
+		_, isPage = findQueryParameter(request, "limit")
+	}
+	if !isPage {
 		return nil
 	}
 	operator, last := keyName+" > "+quote, len(text)-1
@@ -78,6 +78,9 @@ func (s *Server) parseQueryFilter(
 	text, keyField := request.GetExpr(), schema.FindPrimaryKey(getSchema(collection))
 	if keyField.GetType() != schema.TypeString {
 		return parseText(text)
+	}
+	if span, isKnown := locateCursor(ctx, keyField.GetName(), request); isKnown {
+		return parseText(span.escapeKey(text))
 	}
 	spans := listCursorSpans(ctx, keyField.GetName(), request)
 	needsEscapes := func(span cursorSpan) bool {

@@ -40,7 +40,7 @@ func queryKeys(t *testing.T, keys []string, text string) ([]string, error) {
 		CollectionName: testCollectionName, Expr: text, OutputFields: []string{"id"},
 	}
 	if strings.HasPrefix(text, "id > '") {
-		ctx = newNodeContext(t)
+		ctx, request.QueryParams = newNodeContext(t), makePairs("limit", "100")
 	} else {
 		request.QueryParams = makePairs("iterator", "False")
 	}

@@ -62,7 +62,7 @@ func (s *Server) runQuery(ctx context.Context, request *milvuspb.QueryRequest) (
 		Status:           newSuccess(),
 		CollectionName:   catalog.GetLocalName(collection),
 		PrimaryFieldName: schema.FindPrimaryKey(getSchema(collection)).GetName(),
-		SessionTs:        iterator.getSessionTimestamp(),
+		SessionTs:        addFilterLength(iterator.getSessionTimestamp(), request.GetExpr()),
 	}
 	isCount := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), countFieldName) }
 	switch names := request.GetOutputFields(); {

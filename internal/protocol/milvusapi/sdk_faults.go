@@ -20,6 +20,8 @@ const userAgentHeader = "user-agent"
 
 func isNodeSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-node") }
 
+func isPythonSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-python") }
+
 func isJavaSDK(userAgent string) bool { return strings.Contains(userAgent, "grpc-java") }
 
 // checkEscapedKeys refuses a list of keys if a row has one of them as it is spelled, backslashes included. The SDKs
