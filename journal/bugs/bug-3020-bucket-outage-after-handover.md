@@ -30,4 +30,13 @@ A log enters a batch only after its fence, so a slow fence delays no other log. 
 
 With requests of 30 to 120 ms and 16 moving logs, the tester's three trials stopped the reads of 2, 3 and 5 logs before the batches, and of none with them. With 8 logs, those counts were 1, 0 and 0, and then none.
 On a store of 100 to 400 ms, the tester saw the fault with 4 logs, before the batches. Three such trials passed with them, but the wait still ends after 500 ms and a probe. `TestKnownBugBucketOutageAfterAHandoverWithASlowRecordStopsReads` is an expected failure.
-A longer wait would prolong the write stall of such a handover, and was not tried.
+
+**Failed attempt.** A wait of 2 s only moves the bound, and prolongs the write stall. An unbounded one would let one stalled key stop the writes of every moving log. On simulated time:
+
+| The second entry takes | Stall with 500 ms | Reads survive | Stall with 2 s | Reads survive |
+| --- | --- | --- | --- | --- |
+| No extra time | 76 ms | Yes | 76 ms | Yes |
+| 1 s | 591 ms | No | 1,046 ms | Yes |
+| 3 s or more | 591 ms | No | 2,091 ms | No |
+
+The stall would grow in every such handover, and the gain needs an outage within it. The wait stays at 500 ms.
