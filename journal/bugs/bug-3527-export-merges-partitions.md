@@ -1,4 +1,4 @@
-# BUG-3527: an export merges partitions, and omits masked dynamic values
+# BUG-3527: an export merged partitions, and omitted masked dynamic values
 
 **Finder.** A review (by a model) of the documented limits of 0.6.0.
 
@@ -6,13 +6,12 @@
 
 **Cause.** A read of whole rows returns neither.
 
-**State.** Open. The attempt below was reverted before any release, and is in [a patch](bug-3527-export-merges-partitions.patch).
-
-**Attempt.** A file of a collection with named partitions has the column `$partition`, and its definition lists them. The import writes each row into its partition. A masked value becomes the dynamic key `$masked.NAME`.
+**Fix.** A file of a collection with named partitions has the column `$partition`, and its definition lists them. The import writes each row into its partition. A masked value becomes the dynamic key `$masked.NAME`.
 
 | Option | Why not |
 | --- | --- |
 | Refuse an export of several partitions | Separate exports omit a row that moves between them, and there can be 1,024. |
+| Refuse an export with masked values | Its user would first have to rewrite every older row. |
 | An output field for the partition | It is a new feature of the protocol, and an earlier proxy would take it for an absent dynamic key. |
 | Read the rows, and then each partition's keys | A moved row would get its old values with its new partition. |
 | Restore a masked key under its own name | The cluster refuses a dynamic key that names a field. |
@@ -20,22 +19,19 @@
 
 So a page reads its keys from all partitions, and then whole rows from one partition at a time. It repeats that for the keys that it has not found and that still exist.
 
-**Remains.** Masked values are a second read, so a row that is replaced between the two has its old values without the masked one. An import of an earlier release takes `$partition` for a dynamic key, or refuses it.
+**The first attempt** was reverted before any release. An independent tester (a model) found four faults in 12 minutes, of which three took only plain use.
 
-**Tests of the patch.** `TestExportAndImportKeepPartitions`, `TestExportFollowsARowIntoAPartitionThatItHasRead`, `TestExportContinuesAfterAPageWhoseRowsWereDeleted`, `TestExportStartsAgainAfterTheFirstNamedPartition`,
-`TestLastRowOfAKeySelectsItsPartition` and `test_copy_has_the_partitions_and_the_masked_values`.
-
-**Cost.** Each page needs up to one read for each partition, and one for each masked key. The import sends a request for each partition of a chunk. Other collections need no more calls.
-In one run on a shared machine, 100,000 rows of 32 dimensions were exported in 0.7 s from one partition, and in 1.6 s from 100. Their import took 5.8 s with the creation of those, and 0.6 s merged.
-While two writers moved rows between the 100, an export had each key once, with the values of its partition.
-
-**Why it was reverted.** An independent tester (a model) found four faults in 12 minutes, of which three take only plain use. The old behaviour is documented, and prints a notice.
-
-| Fault | Idea |
+| Fault | Now |
 | --- | --- |
-| A file without its definition, such as a filtered copy, put every row into `_default` with the dynamic key `$partition`. An export of that collection could not be imported. | Honour the column by its name. |
-| During a backfill of the added field, 34 to 159 of 20,000 rows had neither value. | Read such a row again. |
-| With 1,000 interleaved partitions, an import took 156 s instead of 2.5 s. | Buffer each partition across chunks. |
-| A row within 8 bytes of the 64 KiB limit could not be imported. | A column of its own. |
+| A file without its definition, such as a filtered copy, put every row into `_default` with the dynamic key `$partition`. | The import recognizes the column by its name. Only in JSON Lines whose definition lists no partition is it a dynamic key. |
+| During a backfill of the added field, 34 to 159 of 20,000 rows had neither value. | A page reads the masked values before and after its rows, and reads a row again if they differ. A write can only remove such a value, so that ends. No row lacked both in 3 exports. |
+| With 1,000 interleaved partitions, an import took 156 s instead of 2.5 s. | The import joins one chunk for each partition, up to 32 chunks or 64 MiB, before it groups the rows. |
+| A row within 8 bytes of the 64 KiB limit could not be imported. | The export refuses that row by its key. A column of its own would not help, because the import has no other field for the value. |
 
-**Test.** `TestKnownBugExportOmitsThePartitionOfARow`.
+**Cost.** Each page needs up to one read for each partition, and two for each masked key. Other collections need no more calls.
+In one run on a shared machine, 200,000 rows of 128 dimensions in 1,000 interleaved partitions were exported in 11.3 s instead of 2.6 s, and imported into existing partitions in 6.2 s instead of 1.4 s merged.
+An import without `--create` now refuses a collection that lacks a partition of the file. An import of an earlier release takes `$partition` for a dynamic key, or refuses it.
+
+**Tests.** `TestExportAndImportKeepPartitions`, `TestExportFollowsARowIntoAPartitionThatItHasRead`, `TestExportContinuesAfterAPageWhoseRowsWereDeleted`, `TestExportStartsAgainAfterTheFirstNamedPartition`,
+`TestLastRowOfAKeySelectsItsPartition` and `test_copy_has_the_partitions_and_the_masked_values`. The four faults have `TestFileWithoutADefinitionKeepsItsPartitions`, `TestExportHasOneVersionOfARowThatLosesItsMaskedValue`,
+`TestInterleavedPartitionsShareRequestsAcrossChunks` and `TestExportRefusesAMaskedValueThatNoImportCouldWrite`.

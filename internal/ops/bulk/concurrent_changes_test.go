@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/segue-db/segue/internal/dev/bubble"
 	"github.com/segue-db/segue/internal/dev/bulktest"
-	"github.com/segue-db/segue/internal/dev/knownbug"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 	"github.com/segue-db/segue/internal/storage/wal"
 )
@@ -94,25 +92,10 @@ func TestExportHasTheRowsThatMoveIntoANewPartition(t *testing.T) {
 			require.True(t, isRefusal(err, milvusapi.ErrCollectionNotLoaded), "%v", err)
 		} else {
 			require.NoError(t, err)
-			require.Equal(t, twoRows, bulktest.ReadFile(t, path))
+			expected := strings.ReplaceAll(twoRows, "}\n", `,"$partition":"tuesday"}`+"\n")
+			require.Equal(t, expected, bulktest.ReadFile(t, path))
 		}
 	}
-}
-
-func TestKnownBugExportOmitsThePartitionOfARow(t *testing.T) {
-	names := []string{"_default", "monday"}
-	service := &partitionedService{memoryService: &memoryService{}, names: names, laterNames: names}
-	require.NoError(t, service.importFile(t, writeInput(t, "rows.jsonl", twoRows)))
-	path := filepath.Join(t.TempDir(), "rows.jsonl")
-	_, err := Export(t.Context(), service, ExportOptions{Collection: "items", Path: path})
-	require.NoError(t, err)
-	text := bulktest.ReadFile(t, path)
-	require.Equal(t, 2, strings.Count(text, "\n"))
-	var violation error
-	if !strings.Contains(text, "monday") {
-		violation = fmt.Errorf("the rows %q do not name their partition", text)
-	}
-	knownbug.ExpectFailure(t, "BUG-3527", violation)
 }
 
 func TestImportRepeatsOnlyARefusedWriteAfterTheResendWindow(t *testing.T) {

@@ -40,6 +40,16 @@ type definition struct {
 	ShardCount       int32             `json:"shard_count"`
 	ConsistencyLevel string            `json:"consistency_level"`
 	Indexes          []indexDefinition `json:"indexes"`
+	// Partitions is empty unless the file has the column of partitionField.
+	Partitions []string `json:"partitions,omitempty"`
+}
+
+// listPartitions accepts a nil definition.
+func (d *definition) listPartitions() []string {
+	if d == nil {
+		return nil
+	}
+	return d.Partitions
 }
 
 type indexDefinition struct {
@@ -192,7 +202,8 @@ func inferDefinition(columns []inputColumn, hasOnlyVectors bool, options *Import
 			field.DataType, field.Nullable = schemapb.DataType_FloatVector, false
 			field.TypeParams = []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(input.dimension)}}
 			result.setMetric(input.name, "COSINE")
-		case input.dataType == schemapb.DataType_None || input.name == dynamicFieldName:
+		case input.dataType == schemapb.DataType_None || input.name == dynamicFieldName ||
+			input.name == partitionField.GetName():
 			continue
 		}
 		if field.DataType == schemapb.DataType_VarChar {

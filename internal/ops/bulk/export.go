@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,6 +40,9 @@ type ExportOptions struct {
 	Observer     Observer
 }
 
+// errFirstPartition ends an export whose file lacks partitionField.
+var errFirstPartition = errors.New("the collection has got its first named partition")
+
 // sink writes one output file.
 type sink interface {
 	// encodeRows may run concurrently. The functions that it returns are called in the order of the rows.
@@ -69,6 +73,16 @@ func Export(
 	if ctx, options.Collection, err = c.selectDatabase(ctx, options.Collection); err != nil {
 		return 0, err
 	}
+	for {
+		if rowCount, err = c.exportFile(ctx, format, options); !errors.Is(err, errFirstPartition) {
+			return rowCount, err
+		}
+		c.reportNotice("%v, so the export starts again", err)
+		c.progress = Progress{}
+	}
+}
+
+func (c *client) exportFile(ctx context.Context, format Format, options ExportOptions) (rowCount int64, err error) {
 	source, err := c.describeCollection(ctx, options.Collection)
 	if err != nil {
 		return 0, err
@@ -76,12 +90,19 @@ func Export(
 	if err := c.selectPartitions(ctx, source, options.Partition); err != nil {
 		return 0, err
 	}
-	if err := c.reportMaskedKeys(ctx, source); err != nil {
-		return 0, err
-	}
 	stored, err := c.readDefinition(ctx, source)
 	if err != nil {
 		return 0, err
+	}
+	e := &exporter{client: c, source: source, hasAllFields: format == Parquet || format == JSONLines}
+	fileSchema := widenSchema(source.schema)
+	if e.hasAllFields {
+		if e.maskedKeys, err = c.listMaskedKeys(ctx, source); err != nil {
+			return 0, err
+		}
+		if stored.Partitions = source.listPartitions(); len(stored.Partitions) > 0 {
+			e.hasPartitionColumn, fileSchema.Fields = true, append(fileSchema.Fields, partitionField)
+		}
 	}
 	definitionText, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {
@@ -89,7 +110,6 @@ func Export(
 	}
 	writeRows := func(file *os.File) (err error) {
 		var output sink
-		fileSchema := widenSchema(source.schema)
 		switch format {
 		case Parquet:
 			output = newParquetSink(file, fileSchema, definitionText)
@@ -104,7 +124,8 @@ func Export(
 			}
 		}
 		if err == nil {
-			err = c.copyRows(ctx, source, output)
+			e.output = output
+			err = e.copyRows(ctx)
 		}
 		if err == nil {
 			err = output.finishFile()
@@ -129,6 +150,9 @@ type exporter struct {
 	source           *collection
 	output           sink
 	expectedRowCount int
+	// hasAllFields is false for a file of vectors.
+	hasAllFields, hasPartitionColumn bool
+	maskedKeys                       []string
 	// pageRowCount follows the size of the rows that were read last.
 	pageRowCount atomic.Int64
 	// unplanned is the keys after the last planned range.
@@ -155,22 +179,60 @@ func (e *exporter) planRange(ctx context.Context) (func() (page, error), error) 
 	return func() (page, error) { return e.encodePage(ctx, keys, limit) }, err
 }
 
-func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (page, error) {
-	rows, hasMore, err := e.client.readPage(ctx, e.source, keys, limit)
+// readPage also returns the keys that the page covers, which can include those of rows that have since been deleted.
+func (e *exporter) readPage(
+	ctx context.Context, keys keyRange, limit int,
+) (rows column.Batch, coveredKeys column.Column, hasMore bool, err error) {
+	if e.hasPartitionColumn {
+		return e.client.readPartitionedPage(ctx, e.source, keys, limit)
+	}
+	rows, hasMore, err = e.client.readPage(ctx, e.source, keys, limit)
 	if err != nil || rows.Len() == 0 {
+		return nil, coveredKeys, false, err
+	}
+	if e.hasAllFields && len(e.source.listPartitions()) > 0 {
+		return nil, coveredKeys, false, errFirstPartition
+	}
+	return rows, *rows.Keys(), hasMore, nil
+}
+
+func (e *exporter) encodePage(ctx context.Context, keys keyRange, limit int) (page, error) {
+	readPage := e.readPage
+	if len(e.maskedKeys) > 0 {
+		readPage = e.readMaskedPage
+	}
+	rows, coveredKeys, hasMore, err := readPage(ctx, keys, limit)
+	if err != nil || coveredKeys.Len() == 0 {
 		return page{}, err
 	}
-	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
 	result := page{rowCount: rows.Len()}
-	if keys.above = getKey(rows.Keys(), rows.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
+	if keys.above = getKey(&coveredKeys, coveredKeys.Len()-1); hasMore && !proto.Equal(keys.above, keys.atMost) {
 		result.remainder = &keys
 	}
+	if rows.Len() == 0 {
+		return result, nil
+	}
+	if _, isJSONLines := e.output.(*jsonSink); isJSONLines && e.hasPartitionColumn {
+		if err := checkPartitionKeyUnused(e.source, rows); err != nil {
+			return page{}, err
+		}
+	}
+	e.pageRowCount.Store(int64(getChunkRowCount(targetPageBytes, getBatchBytes(rows)/rows.Len())))
 	if err := removeRepeatedKeys(e.source.schema, rows); err != nil {
 		return page{}, err
 	}
 	widenRows(e.source.schema, rows)
 	result.writeRows, err = e.output.encodeRows(rows)
 	return result, err
+}
+
+// newExportRowError describes a row that a file cannot represent.
+func newExportRowError(rows column.Batch, row int, format string, arguments ...any) error {
+	key := fmt.Sprintf("%.255q", rows.Keys().Bytes(row))
+	if rows.Keys().Width > 0 {
+		key = strconv.FormatInt(rows.Keys().Int64(row), 10)
+	}
+	return fmt.Errorf("the row with the key %s %s", key, fmt.Sprintf(format, arguments...))
 }
 
 // removeRepeatedKeys makes the JSON values importable: a stored row can repeat a key, and a write cannot.
@@ -196,9 +258,11 @@ func removeRepeatedKeys(collectionSchema *seguepb.Schema, rows column.Batch) err
 
 // writeRange also reads the rest of a range that has grown since it was planned, or has very long rows.
 func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
-	for err == nil && next.rowCount > 0 {
-		if err := next.writeRows(); err != nil {
-			return err
+	for err == nil {
+		if next.rowCount > 0 {
+			if err := next.writeRows(); err != nil {
+				return err
+			}
 		}
 		if e.client.addProgress(
 			next.rowCount,
@@ -211,7 +275,8 @@ func (e *exporter) writeRange(ctx context.Context, next page) (err error) {
 	return err
 }
 
-func (c *client) copyRows(ctx context.Context, source *collection, output sink) error {
+func (e *exporter) copyRows(ctx context.Context) error {
+	c, source := e.client, e.source
 	name := source.description.GetCollectionName()
 	statistics, err := callWithRetry(
 		ctx,
@@ -235,7 +300,7 @@ func (c *client) copyRows(ctx context.Context, source *collection, output sink) 
 		}
 		expectedRowCount = max(int(rowCount), 1)
 	}
-	e := &exporter{client: c, source: source, output: output, expectedRowCount: expectedRowCount}
+	e.expectedRowCount = expectedRowCount
 	e.pageRowCount.Store(firstPageRows)
 	if err := runOrdered(
 		ctx,

@@ -46,9 +46,9 @@ type ImportOptions struct {
 	Delimiter rune
 	// OpenBucket is called once for each bucket of the s3:// URLs in Paths.
 	OpenBucket func(name string) (objstore.Store, error)
-	// Partition receives the rows. The default is the default partition.
+	// Partition receives the rows. The default is the partition that an export has stored, or the default one.
 	Partition string
-	// Create creates the collection, if it is absent, from the first file with a row or a stored schema, and Partition.
+	// Create creates the collection, if it is absent, from the first file with a row or a stored schema, and the partitions.
 	Create bool
 	// KeyField, Metric, ShardCount and VectorFields define a created collection, and must agree with any other.
 	KeyField, Metric string
@@ -122,10 +122,12 @@ type importer struct {
 	scalarPaths map[string]bool
 	// inspectedFiles has the state of each path when it was first opened.
 	inspectedFiles map[string]*fileState
-	checkCanceled  func() error
-	totalBytes     int64
-	writers        *errgroup.Group
-	pending        []pendingWrite
+	// isPartitionPrepared has each partition that has been created or found.
+	isPartitionPrepared map[string]bool
+	checkCanceled       func() error
+	totalBytes          int64
+	writers             *errgroup.Group
+	pending             []pendingWrite
 	// numberedRowCount is the number of rows that have received sequential keys.
 	numberedRowCount int64
 }
@@ -157,7 +159,7 @@ func Import(
 	}
 	i.inspectedFiles, i.checkCanceled = map[string]*fileState{}, ctx.Err
 	i.columnPaths, i.scalarPaths, options.csvTypes = map[string][]string{}, map[string]bool{}, map[string]cellKinds{}
-	i.pathDepths, i.checkedDirectories = map[string]int{}, map[string]bool{}
+	i.pathDepths, i.checkedDirectories, i.isPartitionPrepared = map[string]int{}, map[string]bool{}, map[string]bool{}
 	i.remote = &remoteFiles{options.OpenBucket, map[string]objstore.Store{}, map[string]int64{}}
 	if err := i.expandPaths(ctx); err != nil {
 		return 0, err
@@ -169,7 +171,7 @@ func Import(
 		return 0, err
 	}
 	i.collection.omitsAddedFields = true
-	if err := i.preparePartition(ctx); err != nil {
+	if err := i.preparePartitions(ctx); err != nil {
 		return 0, err
 	}
 	i.writers, ctx = errgroup.WithContext(ctx)
@@ -239,6 +241,9 @@ type decodedChunk struct {
 	fraction   float64
 	// keepsStoredRows is set if no row may replace one with other values.
 	keepsStoredRows bool
+	// partitionNames, unless it is nil, has the partition of each row. Otherwise all go to partitionName.
+	partitionNames *column.Column
+	partitionName  string
 }
 
 func (i *importer) hasKeys(file *input) bool {
@@ -247,6 +252,10 @@ func (i *importer) hasKeys(file *input) bool {
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
 	hasKeys, fileSchema := i.hasKeys(file), widenSchema(i.collection.schema)
+	hasPartitionColumn := file.hasPartitionColumn()
+	if hasPartitionColumn {
+		fileSchema.Fields = append(fileSchema.Fields, partitionField)
+	}
 	nextTask := func(context.Context) (func() (decodedChunk, error), error) {
 		next, err := file.readChunk(i.options.chunkBytes)
 		return func() (decodedChunk, error) {
@@ -257,10 +266,20 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 				err = narrowRows(i.collection.schema, builder.rows, builder.rowNumbers)
 			}
 			fraction := next.fraction * float64(file.size) / float64(i.totalBytes)
-			return decodedChunk{builder.rows, builder.rowNumbers, fraction, !hasKeys && !i.options.Replace}, err
+			decoded := decodedChunk{
+				rows: builder.rows, rowNumbers: builder.rowNumbers, fraction: fraction,
+				keepsStoredRows: !hasKeys && !i.options.Replace, partitionName: i.options.Partition,
+			}
+			if last := len(builder.rows) - 1; hasPartitionColumn {
+				if decoded.rows = builder.rows[:last]; i.options.Partition == "" &&
+					len(builder.rows[last].Data) > 0 {
+					decoded.partitionNames = &builder.rows[last]
+				}
+			}
+			return decoded, err
 		}, err
 	}
-	return runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
+	sendChunk := func(decoded decodedChunk) error {
 		if err := i.checkUnchanged(file); err != nil {
 			return err
 		}
@@ -271,7 +290,24 @@ func (i *importer) importFile(ctx context.Context, file *input) error {
 			return err
 		}
 		return i.sendRows(ctx, decoded)
+	}
+	var buffer partitionBuffer
+	err := runOrdered(ctx, getCoderCount(), nextTask, func(decoded decodedChunk) error {
+		if decoded.partitionNames == nil {
+			if err := buffer.flushChunks(sendChunk); err != nil {
+				return err
+			}
+			return sendChunk(decoded)
+		}
+		if !buffer.addChunk(decoded) {
+			return nil
+		}
+		return buffer.flushChunks(sendChunk)
 	})
+	if err != nil {
+		return err
+	}
+	return buffer.flushChunks(sendChunk)
 }
 
 func getCoderCount() int { return min(runtime.GOMAXPROCS(0)+1, maxCoderCount) }
@@ -281,8 +317,20 @@ func (c decodedChunk) selectRows(start, end int) decodedChunk {
 	for index := range selected {
 		selected[index] = uint32(start + index)
 	}
-	fraction := c.fraction * float64(end-start) / float64(len(c.rowNumbers))
-	return decodedChunk{c.rows.Select(selected), c.rowNumbers[start:end], fraction, c.keepsStoredRows}
+	return c.selectListedRows(selected)
+}
+
+func (c decodedChunk) selectListedRows(rows []uint32) decodedChunk {
+	selected := c
+	selected.rows, selected.rowNumbers = c.rows.Select(rows), make([]int64, len(rows))
+	selected.fraction = c.fraction * float64(len(rows)) / float64(len(c.rowNumbers))
+	for index, row := range rows {
+		selected.rowNumbers[index] = c.rowNumbers[row]
+	}
+	if c.partitionNames != nil {
+		selected.partitionNames = new(c.partitionNames.Select(rows))
+	}
+	return selected
 }
 
 func getBatchBytes(rows column.Batch) (byteCount int) {
@@ -297,6 +345,9 @@ func (i *importer) sendRows(ctx context.Context, decoded decodedChunk) error {
 	rowCount := len(decoded.rowNumbers)
 	if rowCount == 0 {
 		return nil
+	}
+	if decoded.partitionNames != nil {
+		return i.sendPartitionedRows(ctx, decoded)
 	}
 	if rowCount > 1 && getBatchBytes(decoded.rows) > maxRequestBytes {
 		if err := i.sendRows(ctx, decoded.selectRows(0, rowCount/2)); err != nil {
@@ -365,13 +416,20 @@ func waitForWrite(ctx context.Context, write pendingWrite) error {
 	}
 }
 
-// encodeRequest applies the cluster's validation, so that an error has the row number in the file.
-func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest, error) {
+// checkRows applies the cluster's validation, so that an error has the row number in the file.
+func (i *importer) checkRows(decoded decodedChunk) error {
 	if invalid := schema.CheckRows(i.collection.schema, decoded.rows); invalid != nil {
-		return nil, &RowError{
+		return &RowError{
 			decoded.rowNumbers[invalid.Row],
 			fmt.Errorf("field %q: %w", invalid.FieldName, invalid.Err),
 		}
+	}
+	return nil
+}
+
+func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest, error) {
+	if err := i.checkRows(decoded); err != nil {
+		return nil, err
 	}
 	fieldsData, err := milvusapi.EncodeRows(i.collection.schema, decoded.rows)
 	if err != nil {
@@ -380,7 +438,7 @@ func (i *importer) encodeRequest(decoded decodedChunk) (*milvuspb.UpsertRequest,
 	return &milvuspb.UpsertRequest{
 		CollectionName:  i.collection.description.GetCollectionName(),
 		SchemaTimestamp: i.collection.description.GetUpdateTimestamp(),
-		PartitionName:   i.options.Partition,
+		PartitionName:   decoded.partitionName,
 		FieldsData:      fieldsData,
 		NumRows:         uint32(len(decoded.rowNumbers)),
 	}, nil

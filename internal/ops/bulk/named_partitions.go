@@ -9,11 +9,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
-	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/protocol/milvusapi"
 )
-
-// A file has neither the partition of a row nor a dynamic key that an added field masks. An export says so.
 
 // maxPartitionChangeCount bounds the repetitions of one read.
 const maxPartitionChangeCount = 100
@@ -30,12 +27,14 @@ func (c *client) selectPartitions(ctx context.Context, source *collection, name 
 		return nil
 	}
 	partitions, err := c.readPartitionList(ctx, source)
-	if err != nil {
-		return err
-	}
-	if source.allPartitions.Store(partitions); len(partitions.names) > 1 {
-		c.reportNotice("the file has the rows of %d partitions without their names; to keep them apart, "+
-			"export and import each with --partition", len(partitions.names))
+	source.allPartitions.Store(partitions)
+	return err
+}
+
+// listPartitions returns the latest names of an export of several partitions, and otherwise nil.
+func (c *collection) listPartitions() []string {
+	if partitions := c.allPartitions.Load(); partitions != nil && len(partitions.names) > 1 {
+		return partitions.names
 	}
 	return nil
 }
@@ -102,36 +101,4 @@ func (c *client) countRows(ctx context.Context, source *collection, filter strin
 		return 0, err
 	}
 	return response.GetFieldsData()[0].GetScalars().GetLongData().GetData()[0], nil
-}
-
-// reportMaskedKeys reports each added field whose name is a dynamic key of older rows.
-func (c *client) reportMaskedKeys(ctx context.Context, source *collection) error {
-	described := source.description.GetSchema()
-	for index, field := range described.GetFields() {
-		// The dynamic field has the first ID after those of the original fields.
-		if !described.GetEnableDynamicField() || field.GetFieldID() <= int64(schema.FirstFieldID+index) {
-			continue
-		}
-		key := fmt.Sprintf("%s[%q]", dynamicFieldName, field.GetName())
-		rowCount, err := c.countRows(ctx, source, "exists "+key)
-		if err != nil {
-			return err
-		}
-		if rowCount > 0 {
-			c.reportNotice("the file omits %s of %d rows, because a field has that name; "+
-				"to keep those values, first copy them into the field", key, rowCount)
-		}
-	}
-	return nil
-}
-
-// preparePartition creates the partition of an import with --create.
-func (i *importer) preparePartition(ctx context.Context) error {
-	if i.options.Partition == "" || !i.options.Create {
-		return nil
-	}
-	_, err := callWithRetry(ctx, i.client, i.client.service.CreatePartition, &milvuspb.CreatePartitionRequest{
-		CollectionName: i.options.Collection, PartitionName: i.options.Partition,
-	})
-	return err
 }

@@ -102,6 +102,49 @@ func (c *client) findKeyAt(
 	return nil, err
 }
 
+func convertKeys(source *collection, found *schemapb.ScalarField) column.Column {
+	keys := schema.NewColumn(source.key)
+	for _, key := range found.GetLongData().GetData() {
+		keys.AppendInt64(key)
+	}
+	for _, key := range found.GetStringData().GetData() {
+		keys.Append([]byte(key))
+	}
+	return keys
+}
+
+// appendRows requires equal columns, unless added is nil.
+func appendRows(rows, added column.Batch) {
+	for index := range added {
+		for row := range added[index].Len() {
+			rows[index].AppendRow(&added[index], row)
+		}
+	}
+}
+
+// sortRows returns rows in ascending key order.
+func sortRows(rows column.Batch) column.Batch {
+	order := make([]uint32, rows.Len())
+	for row := range order {
+		order[row] = uint32(row)
+	}
+	slices.SortFunc(order, func(left, right uint32) int {
+		return column.CompareKeys(rows.Keys(), int(left), rows.Keys(), int(right))
+	})
+	return rows.Select(order)
+}
+
+// readKeys returns the first keys of a range, and the limit that it has applied. That is lower for very long keys.
+func (c *client) readKeys(
+	ctx context.Context, source *collection, selection keyRange, limit int,
+) (keys column.Column, appliedLimit int, err error) {
+	_, found, err := c.queryRange(ctx, source, selection, source.key.GetName(), 0, limit)
+	if limit > 1 && selection.listed == nil && isRefusal(err, milvusapi.ErrInvalid) {
+		return c.readKeys(ctx, source, selection, max(limit/8, 1))
+	}
+	return convertKeys(source, found), limit, err
+}
+
 // readPage returns the first whole rows of a range, at most limit, and whether more may follow.
 func (c *client) readPage(
 	ctx context.Context,

@@ -66,7 +66,8 @@ func (l *layout) addPartitions(partitions []partition) error {
 			if err != nil {
 				return err
 			}
-			if l.format != Parquet || schema.FindFieldByName(stored, source.name) == nil {
+			isStored := schema.FindFieldByName(stored, source.name) != nil || source.name == partitionField.GetName()
+			if l.format != Parquet || !isStored {
 				continue
 			}
 		}

@@ -186,8 +186,6 @@ class Model:
             self.remove_rows(keys, partition)
 
     def check_reads(self, client: MilvusClient, name: str) -> None:
-        # A file does not store partitions.
-        has_partitions = not name.endswith(("_parquet", "_jsonl"))
         stored = client.query(name, "id >= 0", output_fields=["*"], **STRONG)
         assert {row["id"]: dict(row) for row in stored} == self.rows
         assert client.get_collection_stats(name)["row_count"] == len(self.rows)
@@ -203,7 +201,6 @@ class Model:
             selected = self.generator.sample(
                 self.partition_names, self.generator.randrange(3)
             )
-            selected = selected if has_partitions else []
             expected = [
                 key
                 for key, row in sorted(self.rows.items())
