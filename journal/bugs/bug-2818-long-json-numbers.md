@@ -27,5 +27,8 @@ Two programs that print one double with different numbers of digits, both over 1
 | Compare the decimal text whenever the doubles tie | A writer that prints 17 digits stores 0.1 as `0.10000000000000001`, which `== 0.1` would no longer select. |
 | Refuse such a constant | `== 0.1` would still select `0.10000000000000000001`. It also refuses programs whose values differ in earlier digits. |
 
+No rule decides the rest. A program that prints the double 0.1 with 17 digits, and one that stores the decimal `0.10000000000000001`, send the same bytes. `== 0.1` must select the first row and not the second.
+A refusal of each such tie would fail the first program, which is the usual one.
+
 **Tests.** `TestOnlyTwoLongNumbersAreComparedByTheirTexts` compares 1,000 seeded filters with a model, with and without indexes. `TestRoundedFilterIsThatOfTheNearestDoubles` and `TestLongNumberIsRoundedBesideAPreviousRelease` cover earlier releases.
 `TestKnownBugJSONNumbersOf17DigitsWithOneNearestDoubleAreEqual` is an expected failure.

@@ -26,6 +26,7 @@ Each number is the expired iterators of 24, after a flush and a crash of the fir
 its log can be trimmed, or its unflushed rows at their limit. No search or write does more work.
 
 **Open.** The second replica has no view if it is down or cut off at the first page, if the log is over 1 s later than the flush, if the limits drop the announcement, or beside nodes of 0.7.0.
+By reading, a replica that was paused gets its copy only with the next page, so the announcement can expire first: after twice the page's timeout, and at least 30 s.
 A repeat of the first page needs the answer of the node that is slow or absent. A complete fix sends the missing rows from the first replica; see [BUG-404](bug-404-search-iterator-expires.md).
 
 **Tests.** `TestReplicaWithAnAnnouncementReadsTheLogBeforeItLoadsAFlush`, `TestPageWithoutItsViewsKeepsTheAnnouncement` and `TestOnlyAnAnnouncementDelaysALoadAndOnlyForABoundedTime`.

@@ -59,3 +59,14 @@ pauses for over a minute during the restarts.
 | 2 | Either | 5 | 206 |
 
 None returned wrong keys, and each expiry needed an outage of both nodes. The third row was not documented: a node that returns after a flush cannot build the copy, however long the iterator then runs. The row of BUG-3545 now says so.
+
+**What a fix needs.** Once a flush has dropped a replaced row and its files are collected, that row exists only in the retained views. If every node with one crashes, no fix can return it without
+keeping such rows in the bucket, which is the rejected option above. For crashes in turn, one option is left, and it was not built:
+
+| Step | What it needs |
+| --- | --- |
+| The proxy notices that a renewal has other fingerprints | Nothing new: it now discards that response. |
+| The node with the view returns its rows that were written since | A new kind of read. The result can be the whole shard, so it needs pages and a memory budget. |
+| The other node adds them to its restored view | A part that is neither a segment nor the tail, with the term indexes of the filter. A view has no such part, and the executor takes its last part for the tail. |
+
+It would also end most of BUG-3545. Until then, each of these cases is an error of the server, and no page has other rows.
