@@ -498,17 +498,17 @@ func (l *loader) replay(view *View) error {
 		return nil
 	}
 	steps := l.listPendingSteps(view)
-	l.replayedCount = len(view.history.steps)
-	if l.privateTail == nil &&
-		!slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
-		return nil
-	}
 	if l.privateTail != nil {
 		if err := l.privateTail.reserveColumns(
 			func(index int) int { return view.countPutBytes(steps, index) },
 		); err != nil {
 			return err
 		}
+	}
+	l.replayedCount = len(view.history.steps)
+	if l.privateTail == nil &&
+		!slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
+		return nil
 	}
 	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
 	for len(steps) > 0 {
@@ -531,17 +531,31 @@ func (l *loader) replayWithinBudget(ctx context.Context, view *View) error {
 }
 
 // copyUnflushedRows replays on the private tail. It spills that if the rows do not fit, or if many of them are spilled.
+// If the cache disk is full, it uses the heap.
 func (l *loader) copyUnflushedRows(ctx context.Context, view *View) error {
 	l.privateTail.applyDefinition(view.definition)
 	if view.GetUnflushedPart().spilled != nil &&
 		view.estimateReplayBytes(l.listPendingSteps(view), false) > maxUnspilledReplayBytes {
-		_ = l.spillTail(l.privateTail) // After a failure, the heap is tried.
+		_ = l.spillTail(l.privateTail) // The replay reports a full disk.
 	}
 	err := l.replayWithinBudget(ctx, view)
 	if errors.Is(err, memory.ErrExhausted) && l.spillTail(l.privateTail) == nil {
-		return l.replayWithinBudget(ctx, view)
+		err = l.replayWithinBudget(ctx, view)
 	}
-	return err
+	if !errors.Is(err, ErrSpillFailed) {
+		return err
+	}
+	part := l.privateTail.takeSnapshot()
+	heapError := runRestoration(ctx, memory.Essential, &part, 0, func() error {
+		l.privateTail.restoreColumns()
+		return nil
+	})
+	if heapError == nil {
+		if heapError = l.replayWithinBudget(ctx, view); heapError == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w; %w", heapError, err)
 }
 
 // replayLog replays the steps so far, and indexes the rows that they add.

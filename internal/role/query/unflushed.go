@@ -158,6 +158,7 @@ func (l *unflushedLimiter) waitForCapacity(ctx context.Context, held *replica) e
 		} else if !l.canGrowColumns(held, held.awaitedSize) {
 			held.trySpill()
 		}
+		l.tryRestoreSpilledRows(ctx, held)
 		if l.checkCapacity(held, held.awaitedSize) {
 			break
 		}
@@ -178,6 +179,17 @@ func (r *replica) trySpill() {
 		return
 	}
 	r.logger.Info("the unflushed rows are on the cache disk until the next flush, for lack of memory")
+}
+
+// tryRestoreSpilledRows returns the unflushed rows of held to the heap, if the cache disk has just refused more of them.
+func (l *unflushedLimiter) tryRestoreSpilledRows(ctx context.Context, held *replica) {
+	if !held.shard.IsSpilled() || time.Since(held.spillFailureTime) >= spillRetryDelay {
+		return
+	}
+	// The awaited batch must be read again, and is then copied.
+	if held.shard.RestoreSpilledRows(ctx, l.reservedBytes.Load()+2*held.awaitedSize.TotalBytes) == nil {
+		held.logger.Info("the unflushed rows are in memory again, because the cache disk cannot hold more")
+	}
 }
 
 func (r *replica) recordSpillFailure(err error) {
