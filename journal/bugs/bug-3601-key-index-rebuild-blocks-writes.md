@@ -1,6 +1,6 @@
 # BUG-3601: the rebuild of a key index blocks writes below the row limit
 
-**Open.** 0.7.0 has the bug too.
+Fixed in 0.9.0. 0.7.0 has the bug too.
 
 **Finder.** An independent tester (a model) of memory, who suspected a regression of 0.8.0.
 
@@ -19,12 +19,28 @@ The ranges are the same, so these runs show no regression.
 One blocked heap had 138 of its 144 MiB: 40 of the old table, 37 of delete marks, and most of the rest for the rows that the blocked load would release.
 The row limit counts one table, as after a restart. The point of refusal depends on how many rows are unflushed when a rebuild is due.
 
-**Options.** None was built.
+A merge of all segments is worse: it needs new deletes and a new table beside the old ones, which is twice the 11 bytes per row that a restart needs.
 
-| Option | Objection |
+**Options.**
+
+| Option | Result |
 | --- | --- |
-| Count the second table in the row limit. | The limit would be 6.4 million rows, which four runs did not reach, and it would refuse rows that 0.7.0 accepts. |
-| Reload a blocked replica. | All replicas of a shard block together, so a refusal of writes would become a failure of reads. It needs the coordinator to take them in turn. |
-| Add a further table for the new segments when the rebuild does not fit. | Each lookup of a key probes several tables, and a merge still needs a table for its output beside those of its inputs. |
+| Count the second table in the row limit. | Not built. The limit would be 6.4 million rows, which four runs did not reach, and it would refuse rows that 0.7.0 accepts. |
+| Reload a blocked replica. | Not built. All replicas of a shard block together, so a refusal of writes would become a failure of reads, unless the coordinator takes them in turn. |
+| Add a further table for the new segments when the rebuild does not fit. | Built, and it passed the unit test. The cluster still blocked at 7.3 million rows, with no unflushed row, on a table for all of them: the wrong guess was that the blocked load is a flush. |
+| Put the table on the cache disk. | Not built. Each lookup would need a checksum, or a damaged entry would lose a delete. |
+| **Release the old table, and scan until the new one fits.** | Chosen. |
 
-**Test.** `TestKnownBugKeyIndexRebuildBlocksLoadsBelowTheRowLimit`.
+**Fix.** A load that has lacked memory for 2 s gets the memory of the current key index. It may then also swap without an index, and is repeated to build one once the old segments are released.
+The peak is so two sets of deletes (8.2 bytes per row), or one and a table (10.8), which the row limit covers.
+
+Without an index, a read by key, a batch of the log and a load's replay each scan the segments once, and build a table of only their own keys. So all three run their usual code, and a search among listed keys stays exact.
+The executor's other fallback, a plain filter, would have made that search approximate.
+
+A scan per batch could make a large replica stale, so the replica reports that it lags from one attempt before the release. If the load still fails after 10 s, the release was useless, and the replica indexes its current segments again for a minute.
+
+**Result.** The finder's script reached the row limit, 10.15 million rows, and deletes then worked.
+
+**Cost.** None while loads fit, except one test of a flag per lookup and batch. On a nearly full node, each rebuild refuses writes for a few seconds, during which a read by key hashes every key of its shard.
+
+**Tests.** `internal/role/query/key_rebuild_test.go`, which replaces the expected failure, and `TestReplicaWithoutKeyIndexAgreesWithLog`.

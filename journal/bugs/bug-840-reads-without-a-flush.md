@@ -25,5 +25,9 @@ The first version failed for vectors: a batch fitted while it was awaited and wa
 The tests are `TestAcceptedWritesBeyondTheHeapAreReadWithoutAFlush`, which replaces the expected failure above, `TestBatchThatIsRefusedAgainAfterEachWaitIsSpilled` and `internal/query/shard/spill_linux_test.go`.
 Keys, numbers, codes and growing term indexes stay on the heap, so a burst of those still fails reads until a flush (`TestKnownBugAcceptedKeysBeyondTheHeapFailReadsUntilAFlush`).
 
-**A regression that stays.** An independent tester (a model) of the fix filled the cache disk of a spilled replica while no flush was possible, and then raised the memory limit of the running process.
-0.7.0 recovers then, but a spilled tail returns to the heap only with a load, so its reads kept failing. A copy back to the heap was not built. The fix stays, because the earlier failure needed no full disk.
+**A regression of 0.8.0, fixed in 0.9.0.** An independent tester (a model) of the fix filled the cache disk of a spilled replica while no flush was possible, and then raised the memory limit of the running process.
+0.7.0 recovers then, but a spilled tail returned to the heap only with a load, so its reads kept failing. A load of over 16 MiB of spilled rows had the same mistake: it tried the heap only if the spill of its empty tail had failed, which writes nothing.
+
+Both now copy the columns back to the heap when the disk has refused a write and the budget admits them. The copy is verified. The files stay until the next flush, because earlier views read them, and a second spill extends them instead of needing the space twice.
+In the tester's case (125 MiB of vectors, a disk of 64 MiB), the count timed out before, and is now right with 222 MiB of anonymous memory; the control with a disk of 512 MiB still has 14 MiB (one run each).
+The tests are `internal/role/query/full_cache_disk_test.go` and `internal/query/shard/spill_restoration_linux_test.go`. A replica whose disk has space is unchanged.

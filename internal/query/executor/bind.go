@@ -84,6 +84,13 @@ func (e *executor) bindSources() {
 
 // bindKeys adds the parts that hold keys, and sets hits to their matching rows, in the order of keys.
 func (e *executor) bindKeys(keys *column.Column) {
+	indexedViews := e.views
+	if slices.ContainsFunc(e.views, (*shard.View).LacksKeyIndex) {
+		indexedViews = make([]*shard.View, len(e.views))
+		for index, view := range e.views {
+			indexedViews[index] = view.IndexKeys(keys, &e.checkpoint)
+		}
+	}
 	for keyRow := 0; keyRow < keys.Len() && !e.checkpoint.ShouldStop(500*time.Nanosecond); keyRow++ {
 		key := keys.Bytes(keyRow)
 		hash := schema.HashKey(key)
@@ -93,7 +100,7 @@ func (e *executor) bindKeys(keys *column.Column) {
 		if viewIndex < 0 {
 			continue
 		}
-		partIndex, row := e.views[viewIndex].FindRow(key)
+		partIndex, row := indexedViews[viewIndex].FindRow(key)
 		if partIndex < 0 {
 			continue
 		}

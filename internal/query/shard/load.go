@@ -18,6 +18,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codebook"
 	"github.com/segue-db/segue/internal/format/tombstone"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -395,7 +396,8 @@ func (l *loader) loadSegment(ctx context.Context, metadata *seguepb.Segment) (re
 	return result, nil
 }
 
-// indexKeys fills next.segmentKeys.
+// indexKeys fills next.segmentKeys. If the current view lacks the key index, the next one may lack it too: the swap
+// releases the memory that the index needs.
 func (l *loader) indexKeys(ctx context.Context) (err error) {
 	var members []keyindex.Member
 	for _, segment := range l.next.segments {
@@ -413,6 +415,9 @@ func (l *loader) indexKeys(ctx context.Context) (err error) {
 		l.next.segmentKeys, err = l.next.segmentKeys.ReplaceMembers(members, &checkpoint)
 		return err
 	})
+	if errors.Is(err, memory.ErrExhausted) && l.start != nil && l.start.lacksKeyIndex {
+		l.next.lacksKeyIndex, err = true, nil
+	}
 	// The tombstones and the key index have used the keys, also of the segments that were already open.
 	checkpoint.RunRanges(len(l.next.segments), func(start, end int, checkpoint *preempt.Checkpoint) {
 		for _, segment := range l.next.segments[start:end] {
@@ -510,7 +515,8 @@ func (l *loader) replay(view *View) error {
 		!slices.ContainsFunc(l.privateSegments, func(s liveSegment) bool { return s.deletes != nil }) {
 		return nil
 	}
-	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, &l.next.segmentKeys, l.privateTail}
+	segmentKeys := l.next.getSegmentKeys(func(keys *column.Column) { view.appendStepKeys(keys, steps) })
+	target := mutationTarget{l.config.Shard.GetRange(), l.privateSegments, segmentKeys, l.privateTail}
 	for len(steps) > 0 {
 		mutation := view.readMutation(steps, l.privateTail == nil)
 		target.applyMutation(steps[0].sequence, mutation)

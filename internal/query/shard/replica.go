@@ -17,6 +17,7 @@ import (
 	"github.com/segue-db/segue/internal/format"
 	"github.com/segue-db/segue/internal/format/codec"
 	"github.com/segue-db/segue/internal/format/record"
+	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/schema"
 	"github.com/segue-db/segue/internal/search/filter"
 	"github.com/segue-db/segue/internal/search/ivf"
@@ -160,7 +161,8 @@ func (r *Replica) applyBatch(batch wal.Batch) error {
 	if err := current.tail.reserveMutations(mutations); err != nil {
 		return fmt.Errorf("shard %d: %w", r.config.Shard.GetId(), err)
 	}
-	target := mutationTarget{r.config.Shard.GetRange(), current.segments, &current.segmentKeys, current.tail}
+	segmentKeys := current.getSegmentKeys(func(keys *column.Column) { appendMutationKeys(keys, mutations) })
+	target := mutationTarget{r.config.Shard.GetRange(), current.segments, segmentKeys, current.tail}
 	for index, entry := range batch.Entries {
 		if sequence := entry.Position.Sequence(); sequence >= current.endSequence {
 			target.applyMutation(sequence, mutations[index])

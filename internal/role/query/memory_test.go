@@ -93,6 +93,8 @@ func TestLargeResultsWaitUntilEarlierOnesAreSent(t *testing.T) {
 
 // testMemory replaces the measurements of a component, and records its requests.
 type testMemory struct {
+	// countReleasedBytes, if set, returns the part of heapBytes that is free.
+	countReleasedBytes                         atomic.Pointer[func() int64]
 	limitBytes, heapBytes, unflushedLimitBytes atomic.Int64
 	// flushedIDs has the collections of the flush requests as keys.
 	flushedIDs       sync.Map
@@ -105,11 +107,18 @@ func runWithMemory(t *testing.T, test func(*fixture, *testMemory)) {
 	m.limitBytes.Store(1 << 30)
 	m.unflushedLimitBytes.Store(2 * measurementStepBytes)
 	runWithConfiguredFixture(t, func(c *component) {
-		c.budget.GetLimitBytes, c.budget.ReadHeapBytes, c.budget.CollectGarbage = m.limitBytes.Load, m.heapBytes.Load, func() {}
+		c.budget.GetLimitBytes, c.budget.ReadHeapBytes, c.budget.CollectGarbage = m.limitBytes.Load, m.readHeapBytes, func() {}
 		c.unflushed.flushCollection = func(collectionID uint64) { m.flushedIDs.Store(collectionID, true) }
 		c.unflushed.refuseWrites = func(uint32) { m.refusedLogsCount.Add(1) }
 		c.unflushed.getLimitBytes = m.unflushedLimitBytes.Load
 	}, func(f *fixture) { test(f, m) })
+}
+
+func (m *testMemory) readHeapBytes() int64 {
+	if countReleasedBytes := m.countReleasedBytes.Load(); countReleasedBytes != nil {
+		return m.heapBytes.Load() - (*countReleasedBytes)()
+	}
+	return m.heapBytes.Load()
 }
 
 func (m *testMemory) hasFlushRequest(collectionID uint64) bool {

@@ -211,3 +211,40 @@ func (s *Set) AppendCandidates(locations []Location, hash Hash) []Location {
 		}
 	}
 }
+
+// NewPartialSet returns a Set that has only the live rows whose key is in keys. It reads every key of members, which
+// must have at most 2^31 rows. The result is incomplete if checkpoint stops.
+func NewPartialSet(members []Member, keys *column.Column, checkpoint *preempt.Checkpoint) Set {
+	if keys.Len() == 0 {
+		return Set{}
+	}
+	selected := New(4 * keys.Len())
+	for row := range keys.Len() {
+		selected.Insert(keys, row, HashKey(keys.Bytes(row)))
+	}
+	matchingRows := make([][]uint32, len(members))
+	var rowCount, matchCount int
+	for index, member := range members {
+		for row := range member.Keys.Len() {
+			if row%BatchSize == 0 && checkpoint.ShouldStop(BatchSize*20*time.Nanosecond) {
+				return Set{}
+			}
+			key := member.Keys.Bytes(row)
+			if selected.Find(keys, key, HashKey(key)) >= 0 && !member.IsDeleted(uint32(row)) {
+				matchingRows[index] = append(matchingRows[index], uint32(row))
+			}
+		}
+		rowCount, matchCount = rowCount+member.Keys.Len(), matchCount+len(matchingRows[index])
+	}
+	set := newSet(rowCount, matchCount)
+	for index, rows := range matchingRows {
+		if len(rows) == 0 {
+			continue
+		}
+		set.addSpan(index, members[index])
+		for _, row := range rows {
+			set.insertRow(&set.spans[len(set.spans)-1], row, HashKey(members[index].Keys.Bytes(int(row))))
+		}
+	}
+	return set
+}
