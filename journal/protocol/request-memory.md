@@ -36,6 +36,22 @@ It takes each limit of a read at its full size and one above, each pair at a 32n
 | JSON in `params` | 13, for up to 64 MiB | The same |
 | Empty messages in a request below 16 KiB | Over 16 | The same |
 
-It does not cover the proxy's read and write paths behind the backend, REST, or the query nodes, which decode the same filters.
-
 **Cost.** Earlier refusals. A request of 1 to 16 KiB is now scanned: 2.3 µs for an insert of two rows with 768 dimensions, whose decoding took 18 µs or more on the same busy host. An inline search is unchanged.
+
+## REST, and a real proxy
+
+The REST package has the same test, with the same multiples: each kind of query with each kind of filter, each kind of column, and each member of every endpoint. It found [BUG-3740](../bugs/bug-3740-rest-decoding-outside-the-reservation.md).
+The highest multiples are now 1.4 and 11. A refused call never reaches the backend, so only its allocations count. The lists of objects passed that way at 12.7, and yet were the worst case on a real proxy, so they have a test of their own.
+
+Neither test covers what is behind the backend. So 16 kinds of burst, of 12 to 200 concurrent calls at one or two limits, were sent once each to a new proxy process with the default 512 MiB.
+
+| Burst | Peak MiB, REST | gRPC |
+| --- | --- | --- |
+| A list of 2^20 keys in a query; as a template; in `get` | 579; 865; 441 | 713 |
+| Such a list in a search; in a delete | | 612; 858 |
+| 16,384 queries with 2^20 hits | 859 | 686 |
+| 1,024 searches with 2^20 hits | | 350 |
+| 200,000 templates; 600,000 output fields | 625; 503 | |
+| 200,000 rows (gRPC: 2^19); 5,000 dynamic keys per row | 801; 1,021 | 732 |
+
+All are within twice the budget, and the manual asks for four times. Each burst had at least one success, or was invalid.

@@ -73,28 +73,48 @@ func ParseSparseJSON(text []byte) ([]byte, error) {
 	if !object.IsObject() {
 		return nil, fmt.Errorf(`the value is %.64s, expected a sparse vector such as {"7": 0.5}`, text)
 	}
-	var indexes, values []gjson.Result
-	for key, value := range object.ForEach {
-		indexes, values = append(indexes, key), append(values, value)
+	// The elements are visited in place, because a gjson.Result has 40 times the size of the shortest one.
+	indexes, values := object, object
+	hasLists := countMembers(object) == 2 && object.Get("indices").IsArray() && object.Get("values").IsArray()
+	if hasLists {
+		indexes, values = object.Get("indices"), object.Get("values")
 	}
-	if listed := object.Get("indices"); len(indexes) == 2 && listed.IsArray() && object.Get("values").IsArray() {
-		indexes, values = listed.Array(), object.Get("values").Array()
+	indexCount := countMembers(indexes)
+	if hasLists && indexCount != countMembers(values) {
+		return nil, fmt.Errorf("the sparse vector has %d indices and %d values", indexCount, countMembers(values))
 	}
-	if len(indexes) != len(values) {
-		return nil, fmt.Errorf("the sparse vector has %d indices and %d values", len(indexes), len(values))
-	}
-	vector := make([]byte, 0, len(indexes)*SparseElementBytes)
-	for position, key := range indexes {
-		index, indexError := strconv.ParseUint(key.String(), 10, 32)
-		value, err := strconv.ParseFloat(values[position].Raw, 32)
-		if indexError != nil || err != nil {
-			return nil, fmt.Errorf("the element is %.64s: %.64s, expected a 32-bit unsigned index and a float",
-				key.Raw, values[position].Raw)
+	parsedValues := make([]float32, 0, indexCount)
+	for _, element := range values.ForEach {
+		value, err := strconv.ParseFloat(element.Raw, 32)
+		if err != nil {
+			return nil, fmt.Errorf("a value of the sparse vector is %.64s, expected a float", element.Raw)
 		}
-		vector = AppendSparseElement(vector, uint32(index), float32(value))
+		parsedValues = append(parsedValues, float32(value))
+	}
+	vector := make([]byte, 0, indexCount*SparseElementBytes)
+	for key, element := range indexes.ForEach {
+		if hasLists {
+			key = element
+		}
+		index, err := strconv.ParseUint(key.String(), 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf(
+				"an index of the sparse vector is %.64s, expected a 32-bit unsigned integer",
+				key.Raw,
+			)
+		}
+		vector = AppendSparseElement(vector, uint32(index), parsedValues[len(vector)/SparseElementBytes])
 	}
 	SortSparseElements(vector)
 	return vector, nil
+}
+
+// countMembers returns the size of a JSON object or array.
+func countMembers(container gjson.Result) (count int) {
+	for range container.ForEach {
+		count++
+	}
+	return count
 }
 
 // AppendSparseJSON appends a valid sparse vector in the first form of ParseSparseJSON.

@@ -148,6 +148,14 @@ func decodeJSONTemplate(text []byte) (any, error) {
 	if err := jsonvalue.Check(text); err != nil {
 		return nil, err
 	}
+	// A decoder allocates about a kilobyte, and REST passes each element of a list alone.
+	switch trimmed := bytes.TrimSpace(text); trimmed[0] {
+	case '"':
+		content, err := jsonvalue.ParseString(trimmed)
+		return string(content), err
+	case '-', '0', '1', '2', '3', '4', '5', '6', '7', '8', '9':
+		return convertJSONValue(json.Number(trimmed))
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	var value any

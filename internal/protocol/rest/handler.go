@@ -33,6 +33,8 @@ const (
 	memoryPerBodyByte = 3
 	// memoryPerParameterByte covers encoding/json, which can make a 24-byte value of 2 bytes.
 	memoryPerParameterByte = 24
+	// listCopyCount covers the two arrays of a slice that grows, and the messages that its elements become.
+	listCopyCount = 3
 	// maxPooledBytes bounds a buffer that is kept for later requests.
 	maxPooledBytes  = 1 << 20
 	responseTimeout = 5 * time.Minute
@@ -92,7 +94,9 @@ type call struct {
 type endpoint struct {
 	// method is the gRPC method whose privilege the call needs.
 	method string
-	handle func(context.Context, *call) (memberWriter, error)
+	// parameterType is the struct into which handle decodes the parameters.
+	parameterType reflect.Type
+	handle        func(context.Context, *call) (memberWriter, error)
 }
 
 // dataReader marks the parameters of the calls that have the member "data".
@@ -102,16 +106,23 @@ type dataReader interface{ acceptData() }
 func bindParameters[Parameters any](
 	method string, handle func(*call, context.Context, *Parameters) (memberWriter, error),
 ) endpoint {
-	nameFields := listNameFields(method, reflect.TypeFor[Parameters]())
-	return endpoint{method, func(ctx context.Context, c *call) (memberWriter, error) {
+	parameterType := reflect.TypeFor[Parameters]()
+	nameFields, hasList := listNameFields(method, parameterType), hasStructList(parameterType)
+	return endpoint{method, parameterType, func(ctx context.Context, c *call) (memberWriter, error) {
 		parameters := new(Parameters)
 		if _, readsData := any(parameters).(dataReader); c.data != nil && !readsData {
 			return nil, milvusapi.NewError(milvusapi.ErrUnsupported, `the parameter "data"`)
 		}
+		if hasList {
+			listBytes := countStructListBytes(gjson.ParseBytes(c.parameters), parameterType)
+			if err := c.reservation.Grow(listCopyCount * listBytes); err != nil {
+				return nil, err
+			}
+		}
 		if err := json.Unmarshal(c.parameters, parameters); err != nil {
 			return nil, fmt.Errorf("%w: %.512s", milvusapi.ErrMalformed, err.Error())
 		}
-		if err := checkKnownMembers(gjson.ParseBytes(c.parameters), reflect.TypeFor[Parameters]()); err != nil {
+		if err := checkKnownMembers(gjson.ParseBytes(c.parameters), parameterType); err != nil {
 			return nil, err
 		}
 		if err := c.qualifyNames(ctx, parameters, nameFields); err != nil {
