@@ -39,7 +39,9 @@ The executor's other fallback, a plain filter, would have made that search appro
 
 A scan per batch could make a large replica stale, so the replica reports that it lags from one attempt before the release. If the load still fails after 10 s, the release was useless, and the replica indexes its current segments again for a minute.
 
-**Result.** The finder's script reached the row limit, 10.15 million rows, and deletes then worked.
+**Result.** Three runs at 256 MiB reached the row limit, at 10.15 to 10.55 million rows, and deletes then worked. The host's load average was 60 to 140.
+Two of them also sent upserts and deletes of single keys, and compared 1,138 Strong reads by key with a model: none differed. An insert waited up to 16.5 s, a read up to 8 s, and one read exceeded its 10 s.
+In the last run, a `compact` of all rows at the limit was loaded too. The run before it ended 25 s after its `compact`, with that load still waiting.
 
 **Cost.** None while loads fit, except one test of a flag per lookup and batch. On a nearly full node, each rebuild refuses writes for a few seconds, during which a read by key hashes every key of its shard.
 
