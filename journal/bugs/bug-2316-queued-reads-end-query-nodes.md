@@ -15,3 +15,6 @@ The same tester stalled a proxy within a frame of 37 MB, which blocked the other
 **Tests.** `internal/role/query/request_memory_test.go`. In the finder's case the nodes peaked at 477 MiB and answered 4 of the 320 calls; on a host with a load average above 100 they answered none in time.
 
 **Cost.** A small node absorbs less of a burst: through one proxy, 18 of those calls succeeded, and 36 before (one run each). Two atomic additions for a request above 1 KiB. A proxy that stalls within a very large frame delays the next such frame of another proxy by a second.
+
+**Why so few succeed.** The case sends each call once, and all within a second, so only those that the two nodes hold at that moment succeed: 5 in a later run.
+With an SDK's retries, 26 succeeded in 47 s on a busy host, where one alone took 3 s on one of the two cores. So the cores limit that burst, and it makes progress.

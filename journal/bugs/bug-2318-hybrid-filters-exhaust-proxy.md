@@ -14,3 +14,6 @@
 
 **Regression, never released.** An independent tester (a model) of the fix sent a short filter of comparisons before large key lists. The forecast extrapolated its memory per byte, and 35 to 41% of 8 concurrent calls were refused.
 A later search is now forecast at no more than the mean of the earlier ones (`TestHybridSearchDoesNotExtrapolateASmallFilterToLargeInput`), and all 320 calls succeed.
+
+**Why none succeeds in the case.** One of its calls alone took 36 s on a busy host, and its timeout is 20 s. The admitted ones end with `DEADLINE_EXCEEDED`, which no SDK repeats.
+Bursts of calls that do fit alone had no success either, for two other reasons: [BUG-3741](bug-3741-burst-of-growing-calls-has-no-success.md) and [BUG-3742](bug-3742-long-reads-time-out-together.md).

@@ -16,7 +16,7 @@
 | Option | Verdict |
 | --- | --- |
 | A limit on one more count | Rejected: the next product of two limits passes it. |
-| Wait for memory | Rejected: calls that wait with a part of their reservation deadlock. |
+| Wait for memory | Rejected: calls that wait with a part of their reservation deadlock. [One call at a time](../bugs/bug-3741-burst-of-growing-calls-has-no-success.md) does wait. |
 | Grow by one filter at a time | Rejected by reading. Under a lasting overload, a call of 123 MB needs about 3,800 steps, and any of them can fail. |
 | Parse twice, to reserve the exact sum | Rejected: a refusal would cost a whole parse. |
 | Let one call exceed the budget | Rejected: the budget would no longer be the bound that the manual states. |

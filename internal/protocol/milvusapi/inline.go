@@ -71,7 +71,10 @@ func (s *inlineServer) prepareSearch(call *unary.Call, encoded []byte) (_ *inlin
 		return nil, nil
 	}
 	search := &inlineSearch{Call: call, template: template}
-	if template.fillSearch(getCallReservation(call), &search.request, arguments) != nil {
+	reservation := getCallReservation(call)
+	reservation.mustNotWait = true
+	fillError := template.fillSearch(reservation, &search.request, arguments)
+	if reservation.mustNotWait = false; fillError != nil {
 		return nil, nil
 	}
 	collection := template.plan.collection

@@ -2,6 +2,7 @@ package milvusapi
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -24,6 +25,8 @@ const (
 	minResponseCapacity = 2 * MaxResponseBytes
 	// Unread responses take at most 1/responseMemoryDivisor of the process's memory, unless there is only one.
 	responseMemoryDivisor = 5
+	// The reservation with the priority polls for a growth until growthTimeout.
+	growthTimeout, growthPollInterval = time.Second, 2 * time.Millisecond
 )
 
 // byteCounter is a sum of reservations with a limit.
@@ -58,6 +61,10 @@ type MemoryBudget struct {
 	// responses counts the unread responses of reads. It is separate, so that a stalled reader refuses no write.
 	responses byteCounter
 	monitor   memory.Monitor
+	// One reservation at a time has the priority, from a growth that does not fit until the end of its call. While it waits
+	// for awaitedBytes, other large reservations leave them free. It is the only one that waits, so none can deadlock.
+	isPriorityTaken atomic.Bool
+	awaitedBytes    atomic.Int64
 	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
 }
@@ -90,13 +97,16 @@ type Reservation struct {
 	demandBytes int64
 	// releaseResult is set by SetResultRelease.
 	releaseResult func()
+	hasPriority   bool
+	// mustNotWait is set while the goroutine of a connection uses the reservation.
+	mustNotWait bool
 }
 
 // NewReservation returns an empty reservation.
 func (b *MemoryBudget) NewReservation() Reservation { return Reservation{budget: b} }
 
-// Grow adds byteCount without waiting. It returns ErrUnavailable if other requests hold the memory, and
-// ErrInvalid if the request could never be admitted.
+// Grow adds byteCount. It returns ErrUnavailable if other requests hold the memory, and ErrInvalid if the request could
+// never be admitted. It does not wait for an empty or a small reservation, and otherwise for at most growthTimeout.
 func (r *Reservation) Grow(byteCount int) error {
 	size := r.size + int64(byteCount)
 	limit := r.budget.getLimit(size)
@@ -107,15 +117,46 @@ func (r *Reservation) Grow(byteCount int) error {
 			limit,
 		)
 	}
-	if !r.budget.tryAddBytes(int64(byteCount), limit) {
+	var awaitedBytes int64
+	if size > maxSmallReservation {
+		awaitedBytes = r.budget.awaitedBytes.Load()
+	}
+	if !r.budget.tryAddBytes(int64(byteCount), limit-awaitedBytes) && !r.waitForGrowth(int64(byteCount), limit) {
 		return r.budget.reportOverload(r.budget.capacity, "request memory")
 	}
 	r.size = size
 	return nil
 }
 
+// waitForGrowth adds byteCount to the budget, if r gets the priority and others release enough in time. Without it, the
+// arrivals of a burst would refill the budget, and each would be refused when it grows.
+func (r *Reservation) waitForGrowth(byteCount, limit int64) (isAdded bool) {
+	b := r.budget
+	if r.size == 0 || r.size+byteCount <= maxSmallReservation || r.mustNotWait ||
+		!r.hasPriority && !b.isPriorityTaken.CompareAndSwap(false, true) {
+		return false
+	}
+	r.hasPriority = true
+	b.awaitedBytes.Store(byteCount)
+	defer b.awaitedBytes.Store(0)
+	for deadline := time.Now().Add(growthTimeout); time.Now().Before(deadline); time.Sleep(growthPollInterval) {
+		if b.tryAddBytes(byteCount, limit) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Reservation) releasePriority() {
+	if r.hasPriority {
+		r.hasPriority = false
+		r.budget.isPriorityTaken.Store(false)
+	}
+}
+
 // Release returns the memory to the budget.
 func (r *Reservation) Release() {
+	r.releasePriority()
 	r.setResultRelease(nil)
 	r.budget.used.Add(-r.size)
 	if r.responseBytes > 0 {
