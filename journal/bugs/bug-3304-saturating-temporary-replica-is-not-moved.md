@@ -14,6 +14,7 @@ Those need the first one to be dropped. That was not built: only `PlanReplicas` 
 The first version dropped and added in one step. That returns the shard's reads to the waiting node during the load, so it was replaced.
 
 **Test.** `TestCopyThatSaturatesItsNodeIsMovedUnlessItHasTheLastView`. `TestRestartUnderAnyLoadSaturatesNoNodeAndEndsOrNamesARemedy` no longer lowers the load in any of its 300 seeds for this reason. It was not run on processes.
+Both tests fail without the move or without the drop, the second in 15 seeds. The first also fails without the check of the last view.
 
 **Cost.** A shard can have three temporary replicas for a moment.
 

@@ -23,12 +23,18 @@ func ReadHeapSizes() (liveBytes, objectBytes uint64) {
 // GetGarbageLimitBytes returns the heap size above which a collection leaves only MinGCPercent for garbage.
 func GetGarbageLimitBytes(usableBytes uint64) uint64 { return usableBytes / 3 * 2 }
 
+// AddOptionalBytes returns the size of a heap of liveBytes after Optional allocations of optionalBytes, as far as a Budget
+// admits them.
+func AddOptionalBytes(liveBytes, optionalBytes, limitBytes uint64) uint64 {
+	optionalLimitBytes := GetUsableBytes(limitBytes) / 100 * uint64(Optional+maxReplacementPercent)
+	return max(liveBytes, min(liveBytes+optionalBytes, optionalLimitBytes))
+}
+
 // EstimatePeakBytes bounds Usage.OwnBytes of a server whose heap has liveBytes, and which replaces Optional structures
 // of replacedBytes as far as a Budget admits that. The result exceeds limitBytes only if liveBytes do not fit.
 func EstimatePeakBytes(liveBytes, replacedBytes, limitBytes uint64) uint64 {
 	usableBytes := GetUsableBytes(limitBytes)
-	optionalLimitBytes := usableBytes / 100 * uint64(Optional+maxReplacementPercent)
-	liveBytes = max(liveBytes, min(liveBytes+replacedBytes, optionalLimitBytes))
+	liveBytes = AddOptionalBytes(liveBytes, replacedBytes, limitBytes)
 	goalBytes := liveBytes + max(MaxGarbageBytes, liveBytes*LargeHeapGCPercent/100)
 	goalBytes = min(goalBytes, max(GetGarbageLimitBytes(usableBytes), liveBytes+liveBytes*MinGCPercent/100))
 	heapBytes := max(goalBytes, min(goalBytes+goalBytes*retainedPercent/100, usableBytes))

@@ -17,6 +17,8 @@ const (
 	// A replica builds a key index, deletes and scalar indexes for each new row, and rebuilds the merged index of
 	// the shard, which has a code and mergedRowBytes for each row.
 	taskRowBytes, mergedRowBytes = 96, 24
+	// deleteRowBytes is the part of taskRowBytes that no load can omit, apart from the key index.
+	deleteRowBytes = 5
 	// A load also replaces the key index and the origins of the merged index, with reloadedRowBytes for each row of the shard.
 	reloadedRowBytes = keyindex.SetRowBytes + 5
 	// It builds the term index of one segment at a time in termBuildFactor times its size, and keeps that on its disk.
@@ -118,6 +120,16 @@ func (s Shard) EstimateReplicaDemand(task *Task) Demand {
 // indexes.
 func (s Shard) EstimateLoadBytes(task *Task) uint64 {
 	return s.estimateOutputDemand(task).MemoryBytes + countRows(s.listSegments())*reloadedRowBytes
+}
+
+// EstimateOptionalLoadBytes returns the part of EstimateLoadBytes that is for indexes, which a replica builds only as far
+// as its budget admits them.
+func (s Shard) EstimateOptionalLoadBytes(task *Task) uint64 {
+	if task.MergeTombstones != nil {
+		return 0
+	}
+	rowCount, _ := task.countEntries()
+	return rowCount * (taskRowBytes - deleteRowBytes)
 }
 
 // estimateOutputDemand returns the part of EstimateReplicaDemand that does not depend on the size of the shard.

@@ -47,7 +47,7 @@ func (f *forecast) observeDemands(demands []shardDemand) {
 		f.taskBytes = append(f.taskBytes, demand.taskBytes...)
 		for _, id := range demand.replicaNodeIDs {
 			observed := f.memory[id]
-			observed.loadBytes = append(observed.loadBytes, demand.loadBytes)
+			observed.addLoad(demand.load)
 			f.memory[id], f.reservedDiskBytes[id] = observed, max(f.reservedDiskBytes[id], demand.replica.DiskBytes)
 		}
 	}

@@ -1,12 +1,14 @@
 package maintenance
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/segue-db/segue/api/seguepb"
+	"github.com/segue-db/segue/internal/base/memory"
 	"github.com/segue-db/segue/internal/cluster/node"
 )
 
@@ -72,11 +74,41 @@ func TestWorkerForecastIncludesTheTasksThatAShortRehearsalOmits(t *testing.T) {
 }
 
 func TestConcurrentTasksRaiseAForecastOnlyUpToTheLimit(t *testing.T) {
-	observed := memoryForecast{loadBytes: []uint64{gibibyte, 2 * gibibyte, gibibyte, gibibyte}}
+	var observed memoryForecast
+	for _, loadBytes := range []uint64{gibibyte, 2 * gibibyte, gibibyte, gibibyte} {
+		observed.addLoad(loadDemand{totalBytes: loadBytes, essentialBytes: loadBytes})
+	}
 	observed.observeReport(&seguepb.NodeReport{MemoryUsedBytes: 1, Heap: &seguepb.HeapReport{}})
 	require.Greater(t, observed.estimatePeakBytes(3, 0, 64*gibibyte), uint64(5*gibibyte))
 	require.Less(t, observed.estimatePeakBytes(3, 0, 64*gibibyte), uint64(6*gibibyte))
 	require.EqualValues(t, 3*gibibyte, observed.estimatePeakBytes(3, 0, 3*gibibyte))
 	require.Greater(t, observed.estimatePeakBytes(3, 0, 2*gibibyte), uint64(2*gibibyte), "the largest load")
 	require.EqualValues(t, 2*gibibyte, observed.estimatePeakBytes(0, 5*gibibyte, 2*gibibyte), "a worker")
+}
+
+func TestIndexesThatANodeWouldOmitCauseNoRefusal(t *testing.T) {
+	const rowCount, limitBytes = 1000, 1 << 20
+	// With this much live heap, 20% of garbage reach the limit, and the budget admits no index.
+	fullBytes := memory.GetUsableBytes(limitBytes) * 100 / (100 + memory.MinGCPercent)
+	// The key index and the origins of a load take 12 bytes per row, and its deletes at most 5.
+	for freeRowBytes, isRefused := range map[uint64]bool{18: false, 11: true} {
+		t.Run(fmt.Sprint(freeRowBytes), func(t *testing.T) {
+			runWithCluster(t, newTestConfig(), func(t *testing.T, c *testCluster) {
+				collectionID := c.createCollection("c", 1, noMetric)
+				c.insertAndFlush(collectionID, 0, rowCount)
+				liveBytes := fullBytes - rowCount*freeRowBytes
+				c.setResources(node.CapabilityQuery, collectionID, &seguepb.NodeReport{
+					MemoryLimitBytes:     limitBytes,
+					MemoryUsedBytes:      liveBytes,
+					MemoryAvailableBytes: limitBytes - liveBytes,
+					Heap:                 &seguepb.HeapReport{LiveBytes: liveBytes, ObjectBytes: liveBytes},
+				})
+				time.Sleep(time.Minute)
+				result, err := c.rehearseUpgrade(t.Context(), 0)
+				require.NoError(t, err)
+				require.Equal(t, isRefused, len(result.GetShortages()) > 0, result.GetShortages())
+				require.GreaterOrEqual(t, findForecast(result, "query").GetPeakMemoryBytes(), uint64(limitBytes))
+			})
+		})
+	}
 }

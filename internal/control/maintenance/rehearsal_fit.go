@@ -19,8 +19,8 @@ import (
 type shardDemand struct {
 	replicaNodeIDs  []string
 	replica, worker compaction.Demand
-	// loadBytes is the largest result of EstimateLoadBytes. taskBytes has the memory of each task on its worker.
-	loadBytes uint64
+	load            loadDemand
+	// taskBytes has the memory of each task on its worker.
 	taskBytes []uint64
 }
 
@@ -38,7 +38,9 @@ func (r *rehearsal) listShardDemandsLocked() (demands []shardDemand) {
 		for tasks := r.planRewrites(shard, nil); len(tasks) > 0; tasks = r.planRewrites(shard, planned) {
 			for _, task := range tasks {
 				demand.replica = getMaxDemand(demand.replica, shard.stored.EstimateReplicaDemand(task))
-				demand.loadBytes = max(demand.loadBytes, shard.stored.EstimateLoadBytes(task))
+				loadBytes := shard.stored.EstimateLoadBytes(task)
+				demand.load = getMaxLoad(demand.load,
+					loadDemand{loadBytes, loadBytes - shard.stored.EstimateOptionalLoadBytes(task)})
 				worker := task.EstimateWorkerDemand(1)
 				demand.worker, demand.taskBytes = getMaxDemand(
 					demand.worker,
