@@ -8,6 +8,12 @@
 
 **Fix.** Partly fixed. A call that conflicts looks for the key again after its new token, so of two inserts or upserts that share a row, one is refused. The first version read only the latest marker, which is the conflicting attempt's own; it now also reads the oldest.
 
+**Second fix.** An independent tester (a model) showed that 164 of 6,000 pairs with a shared row still both succeeded. The conflicting call's marker arrives during the PUT of the other's chunk, and both were indexed at that chunk's sequence.
+When the PUT ended, its marker became the latest again. A proxy that had read the latest marker before that, and the oldest after it, saw its own twice. The owner now indexes such a displaced marker again, at the next chunk's sequence.
+
+`TestChunkDoesNotReverseTheOrderOfItsMarkerAndALaterOne` fails without it. In two alternating runs of the tester's script on a loaded machine, 258 and 380 of 1,500 pairs both succeeded before, and none after.
+It costs one map lookup for each notice that arrives during a PUT, and changes no message.
+
 **Remains.** Calls that share no row, which both succeed and are both stored. A partial upsert whose competitor is logged between its lookup and its token.
 
 | Rejected, without an implementation | Why |

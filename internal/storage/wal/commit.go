@@ -237,6 +237,7 @@ func (t *term) commitChunk(appends []*pendingAppend, sequence uint64, startedAt 
 	t.extendLeaseLocked(startedAt)
 	t.advanceEndLocked(records)
 	t.requests.addChunk(index, t.config.Clock())
+	t.reindexDisplacedNoticesLocked()
 	t.requests.evictExpired(t.config.Limits.RequestCount, t.config.Clock())
 	t.addToCheckpoint(index)
 	t.usage.addChunk(index)

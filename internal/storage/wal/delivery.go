@@ -198,6 +198,16 @@ func (t *term) addNotice(id chunk.RequestID) *seguepb.AppendResponse {
 	return &seguepb.AppendResponse{Outcome: seguepb.AppendOutcome_APPEND_OUTCOME_LOGGED}
 }
 
+// reindexDisplacedNoticesLocked follows the indexing of a chunk, whose markers displace those of the same key that have
+// arrived during its PUT. In the reversed order, a proxy could read one marker as both the latest and the oldest.
+func (t *term) reindexDisplacedNoticesLocked() {
+	for _, id := range t.unloggedNotices {
+		if _, isDisplaced := t.requests.displaced[id]; isDisplaced {
+			t.requests.indexRequests(chunkRequests{sequence: t.tail.getEnd(), ids: []chunk.RequestID{id}})
+		}
+	}
+}
+
 // takeNotices removes the notices for the next chunk.
 func (t *term) takeNotices() (notices []chunk.RequestID) {
 	t.mutex.Lock()
