@@ -16,4 +16,4 @@
 A Node query without a limit is read as written. The tests are `TestSessionTimestampLocatesTheCursorAlsoAfterItsRowIsDeleted`, `TestStoredKeyDoesNotAffectTheOwnFilterOfAnIterator` and `TestNodeQueryWithoutALimitHasNoCursor`.
 
 **Open.** The requests of Node and Go [have no further information](../protocol/iterator-cursors.md#the-filters-length-in-the-session-timestamp-090).
-`TestKnownBugStoredKeyThatSpellsAFilterRefusesANodeQuery` and `TestKnownBugDeletedCursorOfNodeIsReadWithItsEscapes` are expected failures.
+`TestKnownBugStoredKeyThatSpellsAFilterRefusesANodeQuery`, `TestKnownBugEscapedBoundOfNodeIsReadAsAStoredKey` and `TestKnownBugDeletedCursorOfNodeIsReadWithItsEscapes` are expected failures.

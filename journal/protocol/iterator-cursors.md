@@ -64,3 +64,10 @@ A pymilvus checkpoint file has the timestamp, so it must be resumed with its own
 
 **No fix exists for Node and Go.** Neither returns anything but the key. Node's first page for the filter `tenant == 'b'` is `id > '' && tenant == 'b'`. Its page after the key `' && tenant == 'b`, without a filter, has the same bytes,
 and the two need different rows. Either answer is wrong for one of them, so the refusal stays. A deleted cursor likewise equals an application's own escaped bound. Only a Node query without a limit is certainly no page, and it is now read as written.
+
+An independent tester (a model) showed both silent cases on real processes. Refusing them was considered, and would fail more valid calls than it saves:
+
+| Case | A refusal would also fail |
+| --- | --- |
+| Node's escaped bound `id > 'docs\\file091'` returned 50 rows instead of 4, because a key had both backslashes. 0.7.0 was right. | Every Node iterator over keys with doubled backslashes, and 2.6.17 then starts again and repeats rows |
+| A deleted cursor is decoded to the key of another row. In pymilvus, that returned 10 of 100 rows, and now returns all. | Every Node program that pages by a correctly escaped last key |

@@ -16,11 +16,14 @@ const (
 	lastKeyMarker = ".0.0.k"
 	// settingsMarker precedes iterationToken.settings. Releases up to 0.6.0 stop at it in the same way.
 	settingsMarker = ".0.0.s"
+	// partitionsMarker precedes catalogState.namedIDs. It follows the views, where releases up to 0.8.0 stop at it.
+	partitionsMarker = ".0.0.p"
 )
 
 // iterationToken describes the first page of a search iterator. Its text is tokenPrefix and hexadecimal numbers,
 // separated by dots: the handle, the output fingerprint, and the hash start and the end sequence of each view.
-// settingsMarker and the settings may follow, and then lastKeyMarker and the last key.
+// partitionsMarker and the named partitions may follow, then settingsMarker and the settings, and then
+// lastKeyMarker and the last key.
 type iterationToken struct {
 	handle iterationHandle
 	// hasMultirowPages is set for a Go client whose batch size exceeds 1. Its text is a zero before the handle.
@@ -71,21 +74,26 @@ func (s *firstPageSettings) appendText(text []byte) []byte {
 	return text
 }
 
-// parseFirstPageSettings returns nil if text is malformed.
-func parseFirstPageSettings(text string) *firstPageSettings {
-	const fixedCount = 4
-	var numbers []uint64
+// parseNumberList returns nil if text is malformed, or has more than maxCount numbers.
+func parseNumberList(text string, maxCount int) (numbers []uint64) {
 	for digits := range strings.SplitSeq(text, ".") {
 		number, err := strconv.ParseUint(digits, 16, 64)
-		if numbers = append(numbers, number); err != nil || len(numbers) > fixedCount+schema.MaxPartitionCount {
+		if numbers = append(numbers, number); err != nil || len(numbers) > maxCount {
 			return nil
 		}
 	}
+	return numbers
+}
+
+// parseFirstPageSettings returns nil if text is malformed.
+func parseFirstPageSettings(text string, namedIDs []uint64) *firstPageSettings {
+	const fixedCount = 4
+	numbers := parseNumberList(text, fixedCount+schema.MaxPartitionCount)
 	if len(numbers) < fixedCount || numbers[1] > schema.MaxFieldCount ||
 		numbers[2] > uint64(seguepb.Metric_METRIC_COSINE) {
 		return nil
 	}
-	state := catalogState{int(numbers[1]), seguepb.Metric(numbers[2]), numbers[3] != 0, numbers[fixedCount:]}
+	state := catalogState{int(numbers[1]), seguepb.Metric(numbers[2]), numbers[3] != 0, numbers[fixedCount:], namedIDs}
 	return &firstPageSettings{state, int64(numbers[0])}
 }
 
@@ -105,6 +113,10 @@ func (t iterationToken) formatToken() string {
 		text = fmt.Appendf(text, ".%x.%x", view.GetHashStart(), view.GetEndSequence())
 	}
 	if t.views != nil && t.settings != nil {
+		separator := partitionsMarker
+		for _, id := range t.settings.namedIDs {
+			text, separator = fmt.Appendf(text, "%s%x", separator, id), "."
+		}
 		text = t.settings.appendText(append(text, settingsMarker...))
 	}
 	if t.lastKey != nil {
@@ -123,9 +135,11 @@ func parseToken(text string, timestamp uint64) (token iterationToken) {
 	}
 	text, encodedKey, hasLastKey := strings.Cut(text, lastKeyMarker)
 	text, encodedSettings, _ := strings.Cut(text, settingsMarker)
+	text, encodedIDs, _ := strings.Cut(text, partitionsMarker)
 	token.hasMultirowPages = strings.HasPrefix(text, tokenPrefix+"0")
 	if token.handle = iterationHandle(readNumber()); token.handle.isValid() {
-		token.outputFingerprint, token.settings = uint32(readNumber()), parseFirstPageSettings(encodedSettings)
+		token.outputFingerprint = uint32(readNumber())
+		token.settings = parseFirstPageSettings(encodedSettings, parseNumberList(encodedIDs, schema.MaxPartitionCount))
 		// After a malformed key, the output fingerprint matches no view.
 		if lastKey, err := hex.AppendDecode([]byte{}, []byte(encodedKey)); hasLastKey && err == nil {
 			token.lastKey = lastKey

@@ -23,6 +23,8 @@ type catalogState struct {
 	hasPartitionField bool
 	// releasedIDs are those of the existing partitions that are released.
 	releasedIDs []uint64
+	// namedIDs has the ID of each of the request's partition names, or is empty if they are unknown.
+	namedIDs []uint64
 }
 
 func readCatalogState(collection *Collection, metric seguepb.Metric) catalogState {
@@ -38,7 +40,8 @@ func readCatalogState(collection *Collection, metric seguepb.Metric) catalogStat
 
 func (s catalogState) equals(other catalogState) bool {
 	return s.addedFieldCount == other.addedFieldCount && s.metric == other.metric &&
-		s.hasPartitionField == other.hasPartitionField && slices.Equal(s.releasedIDs, other.releasedIDs)
+		s.hasPartitionField == other.hasPartitionField && slices.Equal(s.releasedIDs, other.releasedIDs) &&
+		slices.Equal(s.namedIDs, other.namedIDs)
 }
 
 // listPossibleStates returns current, and the earlier states that collection still shows.
@@ -55,7 +58,7 @@ func listPossibleStates(collection *Collection, current catalogState) (states []
 }
 
 // rewindCollection returns a copy of collection with state, which only the parsing of a request may use.
-func rewindCollection(collection *Collection, state catalogState) *Collection {
+func rewindCollection(collection *Collection, state catalogState, partitionNames []string) *Collection {
 	earlier := proto.CloneOf(collection)
 	record, addedFields := earlier.GetCollection(), listAddedFields(getSchema(earlier))
 	laterFields := addedFields[min(state.addedFieldCount, len(addedFields)):]
@@ -70,6 +73,8 @@ func rewindCollection(collection *Collection, state catalogState) *Collection {
 	}
 	if !state.hasPartitionField {
 		record.Schema.Partitions = nil
+	} else if len(state.namedIDs) == len(partitionNames) {
+		record.Schema.Partitions = restorePartitions(record.Schema.Partitions, partitionNames, state.namedIDs)
 	}
 	existingIDs := listOtherPartitionIDs(earlier, nil)
 	for _, id := range state.releasedIDs {
@@ -87,6 +92,33 @@ func rewindCollection(collection *Collection, state catalogState) *Collection {
 	return earlier
 }
 
+// restorePartitions gives each of names its ID in ids. Its partition can have been dropped, and created again.
+func restorePartitions(partitions []*seguepb.Partition, names []string, ids []uint64) []*seguepb.Partition {
+	for index, name := range names {
+		// An existing ID keeps its name, also if a client has reused the token of another iterator.
+		hasID := func(partition *seguepb.Partition) bool { return partition.GetId() == ids[index] }
+		if ids[index] != 0 && !slices.ContainsFunc(partitions, hasID) {
+			hasName := func(partition *seguepb.Partition) bool { return partition.GetName() == name }
+			partitions = append(slices.DeleteFunc(partitions, hasName), &seguepb.Partition{Id: ids[index], Name: name})
+		}
+	}
+	return partitions
+}
+
+// listNamedIDs returns catalogState.namedIDs.
+func listNamedIDs(collection *Collection, names []string) (ids []uint64) {
+	if len(names) > schema.MaxPartitionCount {
+		return nil
+	}
+	for _, name := range names {
+		id, err := findPartitionID(collection, name)
+		if ids = append(ids, id); err != nil {
+			return nil
+		}
+	}
+	return ids
+}
+
 // searchIterator answers a page as the catalog was at the iterator's first page. Another filter or output would not find
 // its view, and under another metric its cursor has no meaning. parseError is that of currentPlan.
 func (s *Server) searchIterator(
@@ -98,6 +130,7 @@ func (s *Server) searchIterator(
 		_ = cursor.checkJavaCursor(nil, timestamp)
 	}
 	token, current := parseToken(cursor.token, timestamp), readCatalogState(collection, currentPlan.search.Metric)
+	current.namedIDs = listNamedIDs(collection, request.GetPartitionNames())
 	states := []catalogState{current}
 	if token.settings != nil {
 		states[0] = token.settings.catalogState
@@ -111,7 +144,8 @@ func (s *Server) searchIterator(
 		plan, err := currentPlan, parseError
 		if !state.equals(current) {
 			plan = &searchPlan{}
-			err = plan.parseRequest(findReservation(ctx), rewindCollection(collection, state), request)
+			earlier := rewindCollection(collection, state, request.GetPartitionNames())
+			err = plan.parseRequest(findReservation(ctx), earlier, request)
 			// If no change concerns the request, the output "*" gains the added fields.
 			if plan.collection = collection; err == nil && parseError == nil && plan.hasSameSelection(currentPlan) {
 				plan = currentPlan

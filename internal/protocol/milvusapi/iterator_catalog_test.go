@@ -49,6 +49,10 @@ func TestIteratorKeepsTheCatalogAndTheExpiryBoundOfItsFirstPage(t *testing.T) {
 		appendStringField(t, collection, "other")
 	}
 	releasePartition := func(collection *Collection) { changePartitions(t, collection, "archive", "", "[1]") }
+	createPartitions := func(collection *Collection) {
+		changePartitions(t, collection, "stable", "", "[]")
+		changePartitions(t, collection, "staging", "", "[]")
+	}
 	for name, test := range map[string]struct {
 		text            string
 		partitionNames  []string
@@ -68,6 +72,17 @@ func TestIteratorKeepsTheCatalogAndTheExpiryBoundOfItsFirstPage(t *testing.T) {
 		"dropped partition": {
 			prepare: releasePartition, needsToken: true,
 			change: func(collection *Collection) { changePartitions(t, collection, "archive", "archive", "[1]") },
+		},
+		"dropped named partition": {
+			partitionNames: []string{defaultPartition, "staging"}, prepare: createPartitions, needsToken: true,
+			change: func(collection *Collection) { changePartitions(t, collection, "other", "staging", "[]") },
+		},
+		"recreated named partition": {
+			partitionNames: []string{"staging", "stable", "staging"}, prepare: createPartitions, needsToken: true,
+			change: func(collection *Collection) {
+				changePartitions(t, collection, "stable", "staging", "[]")
+				changePartitions(t, collection, "staging", "", "[]")
+			},
 		},
 		"metric": {needsToken: true, change: func(collection *Collection) {
 			schema.FindFieldByName(getSchema(collection), "vector").Metric = seguepb.Metric_METRIC_INNER_PRODUCT
@@ -106,10 +121,15 @@ func TestIteratorKeepsTheCatalogAndTheExpiryBoundOfItsFirstPage(t *testing.T) {
 func TestTokenKeepsItsSettingsAfterItsViewsAndBeforeItsLastKey(t *testing.T) {
 	token := iterationToken{
 		handle: handleMarker | 1, views: []*seguepb.IterationView{{EndSequence: 9}}, lastKey: []byte("k"),
-		settings: &firstPageSettings{catalogState{17, seguepb.Metric_METRIC_COSINE, true, []uint64{0, 10}}, 255},
+		settings: &firstPageSettings{catalogState{17, seguepb.Metric_METRIC_COSINE, true, []uint64{0, 10}, nil}, 255},
 	}
 	// 0.6.0 removes the last key, and reads views until a hash start does not rise.
 	const text = "segue4000000000000001.1.0.9.0.0.sff.11.3.1.0.a.0.0.k6b"
 	require.Equal(t, text, token.formatToken())
 	require.Equal(t, text, parseToken(text, 0).formatToken())
+
+	token.settings.namedIDs = []uint64{0, 0, 10}
+	const namedText = "segue4000000000000001.1.0.9.0.0.p0.0.a.0.0.sff.11.3.1.0.a.0.0.k6b"
+	require.Equal(t, namedText, token.formatToken())
+	require.Equal(t, namedText, parseToken(namedText, 0).formatToken())
 }

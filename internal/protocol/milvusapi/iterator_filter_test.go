@@ -120,3 +120,13 @@ func TestKnownBugDeletedCursorOfNodeIsReadWithItsEscapes(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "BUG-3521", err)
 }
+
+// The page of an iterator after the key with two backslashes is the same request.
+func TestKnownBugEscapedBoundOfNodeIsReadAsAStoredKey(t *testing.T) {
+	actual, err := queryKeys(t, []string{`docs\\y`, `docs\x`, `docs\z`}, `id > 'docs\\y'`)
+	require.NoError(t, err)
+	if expected := []string{`docs\z`}; !slices.Equal(expected, actual) {
+		err = fmt.Errorf("the result is %q, expected %q", actual, expected)
+	}
+	knownbug.ExpectFailure(t, "BUG-3521", err)
+}
