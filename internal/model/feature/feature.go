@@ -66,6 +66,8 @@ const (
 	DifficultEfforts
 	// AnnouncedIterations is the field Iteration.is_announcement.
 	AnnouncedIterations
+	// SharedRaisedEffort is a proxy's use of an effort above the default for all difficulty ranges if the first has it.
+	SharedRaisedEffort
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -111,6 +113,7 @@ var definitions = []struct {
 	{PartialFlushes, "partial_flushes", 0},
 	{DifficultEfforts, "difficult_efforts", 0},
 	{AnnouncedIterations, "announced_iterations", 0},
+	{SharedRaisedEffort, "shared_raised_effort", 0},
 }
 
 // GetSupported returns the features of this binary.
