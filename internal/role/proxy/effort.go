@@ -6,7 +6,6 @@ import (
 	"github.com/segue-db/segue/internal/model/column"
 	"github.com/segue-db/segue/internal/model/feature"
 	"github.com/segue-db/segue/internal/search/ivf"
-	"github.com/segue-db/segue/internal/search/recall"
 )
 
 // selectEffort returns the effort of an approximate search.
@@ -25,7 +24,7 @@ func (r *read) applyEffort() {
 	}
 	if r.classCount > 1 {
 		for index := range r.difficultEfforts {
-			r.difficultEfforts[index] = byte(recall.GetEffort(r.classes[index+1].entry))
+			r.difficultEfforts[index] = byte(r.classes[index+1].effort)
 		}
 		r.search.DifficultEfforts = r.difficultEfforts[:]
 	}
