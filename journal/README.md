@@ -135,6 +135,7 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [Which releases run beside this one](control/supported-releases.md)
 - [One rollout procedure for every platform](control/rollout.md)
 - [The bounds of a rollout](control/rollout-waits.md)
+- [Comparing a canary's rows with those of the previous release](control/replica-comparison.md)
 - [Added fields, partitions and TTL](control/schema-changes.md)
 - [Slow machines](control/slow-machines.md)
 - [Nodes that run and do no work](control/stalled-nodes.md)

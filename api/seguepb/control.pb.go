@@ -1266,9 +1266,13 @@ type RequestCounts struct {
 	CallCounts map[string]*RequestCounts `protobuf:"bytes,3,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A query node from 0.8.0 on, while it is not ready: a count that rises only while a replica gets closer to serving.
 	// It is in this message because an earlier leader copies that to the status with its unknown fields.
-	LoadProgress  *uint64 `protobuf:"varint,4,opt,name=load_progress,json=loadProgress,proto3,oneof" json:"load_progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoadProgress *uint64 `protobuf:"varint,4,opt,name=load_progress,json=loadProgress,proto3,oneof" json:"load_progress,omitempty"`
+	// A proxy from 0.9.0 on: its comparisons of two replicas of different releases that were at one log position.
+	ReplicaComparisonCount uint64 `protobuf:"varint,5,opt,name=replica_comparison_count,json=replicaComparisonCount,proto3" json:"replica_comparison_count,omitempty"`
+	// Empty, or how two such replicas have differed in each of the latest comparisons.
+	ReplicaDifference string `protobuf:"bytes,6,opt,name=replica_difference,json=replicaDifference,proto3" json:"replica_difference,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestCounts) Reset() {
@@ -1327,6 +1331,20 @@ func (x *RequestCounts) GetLoadProgress() uint64 {
 		return *x.LoadProgress
 	}
 	return 0
+}
+
+func (x *RequestCounts) GetReplicaComparisonCount() uint64 {
+	if x != nil {
+		return x.ReplicaComparisonCount
+	}
+	return 0
+}
+
+func (x *RequestCounts) GetReplicaDifference() string {
+	if x != nil {
+		return x.ReplicaDifference
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -3669,14 +3687,16 @@ const file_seguepb_control_proto_rawDesc = "" +
 	"\ffailed_count\x18\x03 \x01(\x04R\vfailedCount\x12#\n" +
 	"\rshifted_count\x18\x04 \x01(\x04R\fshiftedCount\x12%\n" +
 	"\x0ereturned_count\x18\x05 \x01(\x04R\rreturnedCount\x12\x17\n" +
-	"\await_us\x18\x06 \x01(\x04R\x06waitUs\"\xad\x02\n" +
+	"\await_us\x18\x06 \x01(\x04R\x06waitUs\"\x96\x03\n" +
 	"\rRequestCounts\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x12#\n" +
 	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12E\n" +
 	"\vcall_counts\x18\x03 \x03(\v2$.segue.RequestCounts.CallCountsEntryR\n" +
 	"callCounts\x12(\n" +
-	"\rload_progress\x18\x04 \x01(\x04H\x00R\floadProgress\x88\x01\x01\x1aS\n" +
+	"\rload_progress\x18\x04 \x01(\x04H\x00R\floadProgress\x88\x01\x01\x128\n" +
+	"\x18replica_comparison_count\x18\x05 \x01(\x04R\x16replicaComparisonCount\x12-\n" +
+	"\x12replica_difference\x18\x06 \x01(\tR\x11replicaDifference\x1aS\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.segue.RequestCountsR\x05value:\x028\x01B\x10\n" +

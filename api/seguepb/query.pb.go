@@ -90,7 +90,9 @@ type ReadHandshake struct {
 	// Set by the client: the name of its cluster. See package clusterid.
 	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Set by the server: a feature.Set.
-	Features      uint64 `protobuf:"varint,10,opt,name=features,proto3" json:"features,omitempty"`
+	Features uint64 `protobuf:"varint,10,opt,name=features,proto3" json:"features,omitempty"`
+	// Set by a server from 0.9.0 on: its build and generation.
+	Release       string `protobuf:"bytes,11,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *ReadHandshake) GetFeatures() uint64 {
 	return 0
 }
 
+func (x *ReadHandshake) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 // A search if search is set, a count if count is set, and otherwise a query that returns rows in
 // ascending key order.
 type ReadRequest struct {
@@ -189,7 +198,10 @@ type ReadRequest struct {
 	// Set on a count without a filter.
 	TermStatistics *TermStatisticsRequest `protobuf:"bytes,30,opt,name=term_statistics,json=termStatistics,proto3" json:"term_statistics,omitempty"`
 	// The Schema.epoch of the proxy. A replica refuses a higher one than its own, and in a strong read also a lower one.
-	SchemaEpoch   uint64 `protobuf:"varint,40,opt,name=schema_epoch,json=schemaEpoch,proto3" json:"schema_epoch,omitempty"`
+	SchemaEpoch uint64 `protobuf:"varint,40,opt,name=schema_epoch,json=schemaEpoch,proto3" json:"schema_epoch,omitempty"`
+	// Set on a count without a filter, which then also returns up to this many distinct random rows. It needs the
+	// feature row_samples.
+	SampleSize    uint32 `protobuf:"varint,41,opt,name=sample_size,json=sampleSize,proto3" json:"sample_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +365,13 @@ func (x *ReadRequest) GetTermStatistics() *TermStatisticsRequest {
 func (x *ReadRequest) GetSchemaEpoch() uint64 {
 	if x != nil {
 		return x.SchemaEpoch
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetSampleSize() uint32 {
+	if x != nil {
+		return x.SampleSize
 	}
 	return 0
 }
@@ -1473,13 +1492,14 @@ var File_seguepb_query_proto protoreflect.FileDescriptor
 
 const file_seguepb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"\x81\x01\n" +
+	"\x13seguepb/query.proto\x12\x05segue\x1a\x14seguepb/schema.proto\x1a\x15seguepb/catalog.proto\x1a\x14seguepb/filter.proto\"\x9b\x01\n" +
 	"\rReadHandshake\x12$\n" +
 	"\rauthorization\x18\x01 \x01(\tR\rauthorization\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x1a\n" +
 	"\bfeatures\x18\n" +
-	" \x01(\x04R\bfeatures\"\xc3\x05\n" +
+	" \x01(\x04R\bfeatures\x12\x18\n" +
+	"\arelease\x18\v \x01(\tR\arelease\"\xe4\x05\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -1502,7 +1522,9 @@ const file_seguepb_query_proto_rawDesc = "" +
 	"\fsub_searches\x18\x11 \x03(\v2\x10.segue.SubSearchR\vsubSearches\x12)\n" +
 	"\bview_pin\x18\x12 \x01(\v2\x0e.segue.ViewPinR\aviewPin\x12E\n" +
 	"\x0fterm_statistics\x18\x1e \x01(\v2\x1c.segue.TermStatisticsRequestR\x0etermStatistics\x12!\n" +
-	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\";\n" +
+	"\fschema_epoch\x18( \x01(\x04R\vschemaEpoch\x12\x1f\n" +
+	"\vsample_size\x18) \x01(\rR\n" +
+	"sampleSize\";\n" +
 	"\aViewPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\fis_last_read\x18\x02 \x01(\bR\n" +

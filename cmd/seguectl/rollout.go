@@ -159,7 +159,7 @@ func newRunCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().DurationVar(&options.Limits.MaxSearchP99, "max-search-p99", time.Second,
 		"halt if the p99 of searches is higher for most of 10 s; 0 disables the check")
 	command.Flags().Float64Var(&options.Limits.MinRecall, "min-recall", 0.85,
-		"halt if the measured recall of a collection is lower")
+		"halt if the measured recall of a collection is lower, or if replicas of two releases differ; 0 disables both")
 	return command
 }
 

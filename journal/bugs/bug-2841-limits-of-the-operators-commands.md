@@ -5,7 +5,7 @@
 | Limit | State |
 | --- | --- |
 | A failover hid a cancellation from a waiting `node drain`, which then repeated its request ([BUG-622](bug-622-waiting-command-undoes-cancel.md)). | Fixed. The assignment in etcd has the cancelled processes, and the cancellation waits for its storage. An earlier leader ignores and drops the field. `TestNewLeaderShowsTheCancellationOfADrain`. |
-| `upgrade run` passes a build that answers wrongly without an error. | Open: see [below](#wrong-answers). `TestKnownBugUpgradePassesACanaryThatAnswersWrongly`. |
+| `upgrade run` passes a build that answers wrongly without an error. | Fixed for counts, keys and values: see [below](#wrong-answers). `TestUpgradeHaltsOnACanaryThatReturnsAWrongKey`. Open for filters, scores and proxies: `TestKnownBugUpgradePassesACanaryThatReturnsAWrongDistance`. |
 | `repair --yes` also repaired damage that an earlier preview lacked ([BUG-108](bug-108-unplanned-or-unreported-loss.md)). | Fixed for one account: see [below](#the-preview-of-a-repair). `TestRepairRefusesALossThatThePreviewLacked`. |
 | A split after a rollback makes up to four times the shards. | Open. The earlier binary decides it. |
 
@@ -23,8 +23,8 @@ It does not cover a preview from another machine or account. [BUG-3762](bug-3762
 
 ## Wrong answers
 
-The test puts a relay before the canary that changes one key in its responses. The only signal that the run has of answers is the recall, so it was tried with `--min-recall=0.99`. The run passes: audits repeat only
-approximate searches, and compare only keys and distances. No comparison of replicas was built. These were examined by reading:
+The test puts a relay before the canary that changes one key in its responses. With 0.8.0 the run passed, also with `--min-recall=0.99`: audits repeat only
+approximate searches, and compare only keys and distances. Since 0.9.0, proxies [compare replicas](../control/replica-comparison.md). These options had been examined before, by reading:
 
 | Option | Obstacle |
 | --- | --- |

@@ -386,7 +386,10 @@ func (p *process) serve(ctx context.Context, listener net.Listener, background *
 
 func (p *process) serveFrames(listener net.Listener, protocol framed.Protocol, handle framed.Handler) net.Listener {
 	identity := &p.binding.identity
-	return framed.Serve(listener, protocol, p.config.Security, identity, feature.GetSupported(), p.env.Logger, handle)
+	release := fmt.Sprintf("%s, generation %d", buildinfo.GetVersion(), p.config.Generation)
+	return framed.Serve(
+		listener, protocol, p.config.Security, identity, feature.GetSupported(), release, p.env.Logger, handle,
+	)
 }
 
 func (p *process) dialReadIndexes(ctx context.Context, address string) (wal.FramedConnection, error) {

@@ -68,6 +68,8 @@ const (
 	AnnouncedIterations
 	// SharedRaisedEffort is a proxy's use of an effort above the default for all difficulty ranges if the first has it.
 	SharedRaisedEffort
+	// RowSamples is the field ReadRequest.sample_size.
+	RowSamples
 )
 
 // Baseline has the features of d58eb88, the oldest release that runs beside this binary. Its nodes still select their
@@ -114,6 +116,7 @@ var definitions = []struct {
 	{DifficultEfforts, "difficult_efforts", 0},
 	{AnnouncedIterations, "announced_iterations", 0},
 	{SharedRaisedEffort, "shared_raised_effort", 0},
+	{RowSamples, "row_samples", 0},
 }
 
 // GetSupported returns the features of this binary.

@@ -142,6 +142,12 @@ func (r *rollout) newObserver(duration time.Duration) step {
 		if r.hasOutdatedNodes && !r.monitor.hasCalls(newNodes) {
 			r.reportProgress("not examined: the proxies have reported no read of a restarted query node")
 		}
+		hasCompared := func(node *seguepb.NodeStatus) bool {
+			return node.GetRequestCounts().GetReplicaComparisonCount() > 0
+		}
+		if len(selectNodes(nodes, Restart)) > 0 && !slices.ContainsFunc(status.GetNodes(), hasCompared) {
+			r.reportProgress("not examined: no proxy has compared two replicas of different releases")
+		}
 		return "", r.monitor.checkCalls(newNodes)
 	}
 }

@@ -24,7 +24,7 @@ type Limits struct {
 	MaxFailureFraction float64
 	// MaxSearchP99 bounds the median of the p99 values that the status has shown within monitorWindow.
 	MaxSearchP99 time.Duration
-	// MinRecall bounds the measured recall of each collection.
+	// MinRecall bounds the measured recall of each collection, and enables the halt on a difference between replicas.
 	MinRecall float64
 }
 
@@ -94,6 +94,13 @@ func (m *monitor) checkStatus(status *seguepb.ClusterStatus, now time.Time) erro
 		if median := latencies[(len(latencies)-1)/2]; median > limit {
 			return fmt.Errorf("%w: the p99 of searches was %s in the last %s, and the limit is %s",
 				ErrHalted, median.Round(time.Microsecond), monitorWindow, limit)
+		}
+	}
+	for _, node := range status.GetNodes() {
+		// The last report of a proxy that is down can be outdated.
+		difference := node.GetRequestCounts().GetReplicaDifference()
+		if m.limits.MinRecall > 0 && node.GetReady() && difference != "" {
+			return fmt.Errorf("%w: %s", ErrHalted, difference)
 		}
 	}
 	for _, measured := range status.GetRecalls() {

@@ -48,3 +48,12 @@ func TestRecallHaltsAfterEnoughAudits(t *testing.T) {
 	recall.AuditCount++
 	require.ErrorContains(t, m.checkStatus(status, time.Now()), `collection "items" is 0.500`)
 }
+
+func TestDifferenceOfReplicasHaltsWhileItsProxyIsReady(t *testing.T) {
+	m, status := monitor{limits: Limits{MinRecall: 0.9}}, makeProxyStatus(1, 0, 0)
+	status.Nodes[0].RequestCounts.ReplicaDifference = "they count 1 and 2 rows"
+	require.NoError(t, m.checkStatus(status, time.Now()))
+	status.Nodes[0].Ready = true
+	require.ErrorContains(t, m.checkStatus(status, time.Now()), "halted: they count 1 and 2 rows")
+	require.NoError(t, new(monitor).checkStatus(status, time.Now()), "a rollback has no limits")
+}

@@ -222,6 +222,9 @@ func (e *executor) execute(ctx context.Context) (err error) {
 	}
 
 	switch {
+	case e.request.GetCount() && e.request.GetSampleSize() > 0 && e.request.GetFilter() == nil:
+		e.executeCount(false)
+		e.sampleRows()
 	case e.request.GetCount():
 		if e.executeCount(hasKeys); e.request.GetTermStatistics() != nil {
 			err = e.computeTermStatistics()

@@ -20,7 +20,16 @@ func (n *mockNode) restartWithFeatures(t *testing.T, features feature.Set) {
 	require.NoError(t, n.listener.Close())
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(t, err)
-	n.listener = framed.Serve(listener, framed.Reads, nil, nil, features, slog.New(slog.DiscardHandler), n.serveReads)
+	n.listener = framed.Serve(
+		listener,
+		framed.Reads,
+		nil,
+		nil,
+		features,
+		"",
+		slog.New(slog.DiscardHandler),
+		n.serveReads,
+	)
 }
 
 func countWithFeatures(t *testing.T, r *reader, collection *milvusapi.Collection, required feature.Set) error {

@@ -116,6 +116,7 @@ func startNodes(t testing.TB, count int) (nodes []*mockNode) {
 			nil,
 			nil,
 			feature.GetSupported(),
+			"",
 			slog.New(slog.DiscardHandler),
 			mock.serveReads,
 		)

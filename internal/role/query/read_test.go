@@ -39,7 +39,7 @@ func TestEveryRequestOfABatchGetsOneResponse(t *testing.T) {
 	go func() { _ = c.Run(ctx) }()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer framed.Serve(listener, framed.Reads, nil, nil, 0, logger, c.ServeReads).Close()
+	defer framed.Serve(listener, framed.Reads, nil, nil, 0, "", logger, c.ServeReads).Close()
 	connection, err := framed.Dialer{}.Dial(ctx, listener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()

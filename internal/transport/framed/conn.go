@@ -42,8 +42,9 @@ type Conn struct {
 	// stream is socket, or TLS on top of it.
 	stream net.Conn
 	closed atomic.Bool
-	// peerFeatures is constant after the handshake.
+	// peerFeatures and peerRelease are constant after the handshake.
 	peerFeatures feature.Set
+	peerRelease  string
 
 	receiver        receiver
 	silentIntervals atomic.Int32
@@ -56,6 +57,9 @@ type Conn struct {
 
 // GetPeerFeatures returns the features that the server has stated in the handshake.
 func (c *Conn) GetPeerFeatures() feature.Set { return c.peerFeatures }
+
+// GetPeerRelease returns ReadHandshake.release of the server.
+func (c *Conn) GetPeerRelease() string { return c.peerRelease }
 
 // GetSocket returns the TCP connection, for rawsocket.Poller.
 func (c *Conn) GetSocket() *rawsocket.Conn { return c.socket }

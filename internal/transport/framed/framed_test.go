@@ -51,7 +51,7 @@ func echoFrames(_ context.Context, connection *Conn) error {
 func startServer(t *testing.T, policy *security.Policy, handle Handler) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	others := Serve(listener, Reads, policy, nil, 0, slog.New(slog.DiscardHandler), handle)
+	others := Serve(listener, Reads, policy, nil, 0, "", slog.New(slog.DiscardHandler), handle)
 	t.Cleanup(func() { _ = others.Close() })
 	return others
 }
@@ -155,7 +155,7 @@ func TestConnectionOfAnotherClusterIsRefused(t *testing.T) {
 	staging.AddEtcd("staging", "second")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer Serve(listener, Reads, nil, &production, 0, slog.New(slog.DiscardHandler), echoFrames).Close()
+	defer Serve(listener, Reads, nil, &production, 0, "", slog.New(slog.DiscardHandler), echoFrames).Close()
 	_, err = Dialer{Cluster: &staging}.Dial(t.Context(), listener.Addr().String())
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "the caller is in cluster staging")

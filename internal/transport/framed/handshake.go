@@ -69,7 +69,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 		} else if response.GetError() != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, response.GetError())
 		}
-		c.peerFeatures = feature.Set(response.GetFeatures())
+		c.peerFeatures, c.peerRelease = feature.Set(response.GetFeatures()), response.GetRelease()
 		return nil
 	})
 }
@@ -96,7 +96,7 @@ func (l *splitListener) acceptConnection(connection net.Conn) (*Conn, error) {
 		if err != nil {
 			return errors.Join(err, c.writeHandshake(&seguepb.ReadHandshake{Error: err.Error()}))
 		}
-		return c.writeHandshake(&seguepb.ReadHandshake{Features: uint64(l.features)})
+		return c.writeHandshake(&seguepb.ReadHandshake{Features: uint64(l.features), Release: l.release})
 	})
 }
 

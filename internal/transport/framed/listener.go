@@ -37,6 +37,7 @@ type splitListener struct {
 	policy   *security.Policy
 	cluster  *clusterid.Identity
 	features feature.Set
+	release  string
 	handle   Handler
 	logger   *slog.Logger
 	ctx      context.Context
@@ -46,14 +47,14 @@ type splitListener struct {
 
 // Serve passes the connections of listener that have protocol to handle, and returns a listener of all its
 // other connections. Closing that closes listener and the framed connections. policy and cluster may be nil.
-// The handshake tells each client that handle supports features.
+// The handshake tells each client that handle supports features, and is of release.
 func Serve(
 	listener net.Listener, protocol Protocol, policy *security.Policy, cluster *clusterid.Identity,
-	features feature.Set, logger *slog.Logger, handle Handler,
+	features feature.Set, release string, logger *slog.Logger, handle Handler,
 ) net.Listener {
 	l := &splitListener{
 		Listener: listener, policy: policy, cluster: cluster, features: features, handle: handle, logger: logger,
-		preface: prefaces[protocol], others: make(chan net.Conn),
+		release: release, preface: prefaces[protocol], others: make(chan net.Conn),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptConnections()
