@@ -193,7 +193,7 @@ func TestOwnerWritesNothingWhileTheTrimPointIsCorrupt(t *testing.T) {
 }
 
 func TestOwnerListsAboveItsFence(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutClaims(t, func(c *testCluster, hasClaims bool) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
 		unblock := successor.blockRequests(
@@ -201,7 +201,7 @@ func TestOwnerListsAboveItsFence(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
-		c.deleteClaim(2)
+		fenceCount := c.letOwnerPassClaim(previous, 2, hasClaims)
 		c.appendNumbers(5)
 		previous.kill()
 		for _, sequence := range []uint64{2, 3, 4} {
@@ -210,12 +210,12 @@ func TestOwnerListsAboveItsFence(t *testing.T) {
 		unblock()
 		successor.waitUntilActive()
 		c.assignLog(successor)
-		assert.EqualValues(c, 8, c.appendValues("x"))
+		assert.Equal(c, 8+fenceCount, c.appendValues("x"))
 	})
 }
 
 func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutClaims(t, func(c *testCluster, hasClaims bool) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
 		unblock := successor.blockRequests(
@@ -223,12 +223,12 @@ func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
-		c.deleteClaim(2)
+		fenceCount := c.letOwnerPassClaim(previous, 2, hasClaims)
 		c.appendNumbers(5)
 		previous.kill()
 		c.replaceObject(formatTestKey(2), nil)
 		// The chunks above the fence are trimmed just before the successor looks for them.
-		trimLog := sync.OnceFunc(func() { c.trimLog(7) })
+		trimLog := sync.OnceFunc(func() { c.trimLog(7 + fenceCount) })
 		successor.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			if request.Method == "LIST" || isChunkRequest(request, "GET", 3) {
 				time.Sleep(storeLatency)
@@ -239,7 +239,7 @@ func TestOwnerReadsTheTrimPointAfterItsListing(t *testing.T) {
 		unblock()
 		successor.waitUntilActive()
 		c.assignLog(successor)
-		assert.EqualValues(c, 8, c.appendValues("x"))
+		assert.Equal(c, 8+fenceCount, c.appendValues("x"))
 	})
 }
 
@@ -406,10 +406,11 @@ func TestDamagedLogRefusesReadsAndWritesUntilItIsRepaired(t *testing.T) {
 		// The first is a fence. The owner reads the last at its takeover, and a reader reports the others.
 		for _, sequence := range []uint64{1, 5, chunkCount} {
 			t.Run(fmt.Sprintf("%s at %d", name, sequence), func(t *testing.T) {
-				runCluster(t, func(c *testCluster) {
+				runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
 					first := c.startOwner("a", Limits{})
-					first.copiesFail.Store(true)
+					first.copiesFail.Store(!hasCopies)
 					values := c.appendNumbers(chunkCount)
+					c.requireStoredEnd(chunkCount+2, hasCopies)
 					first.kill()
 					damaged := makeObject(sequence, c.readObject(formatTestKey(sequence)))
 					c.replaceObject(formatTestKey(sequence), damaged)
@@ -431,7 +432,7 @@ func TestDamagedLogRefusesReadsAndWritesUntilItIsRepaired(t *testing.T) {
 						copyKey := fmt.Sprintf("quarantine/%s-%08x", formatTestKey(sequence), format.Checksum(damaged))
 						require.Equal(c, damaged, c.readObject(copyKey))
 					}
-					if sequence > 1 {
+					if sequence > 1 && !hasCopies {
 						values = slices.Delete(values, int(sequence-2), int(sequence-1))
 					}
 					follower := c.startFollower(c.client, testSelector, 1)
@@ -443,15 +444,16 @@ func TestDamagedLogRefusesReadsAndWritesUntilItIsRepaired(t *testing.T) {
 }
 
 func TestRepairSavesIntactSectionsAndRecognizesAFence(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
 		first := c.startOwner("a", Limits{})
 		c.appendValues("2")
 		first.kill()
 		second := c.startOwner("b", Limits{})
-		second.copiesFail.Store(true)
+		second.copiesFail.Store(!hasCopies)
 		c.appendValues("4")
 		second.appendMixedChunk(NewRequestID())
 		c.appendValues("6", "7", "8")
+		c.requireStoredEnd(9, hasCopies)
 		second.kill()
 		data := c.readObject(formatTestKey(5))
 		c.replaceObject(formatTestKey(5), data[:len(data)-1])
@@ -463,6 +465,13 @@ func TestRepairSavesIntactSectionsAndRecognizesAFence(t *testing.T) {
 		damages := c.repairLog()
 		require.Len(c, damages, 4)
 		assert.Contains(c, damages[0].GetRemedy(), "it was a fence")
+		if hasCopies {
+			for _, damage := range damages[1:] {
+				assert.Contains(c, damage.GetRemedy(), "saved from its copy")
+			}
+			assert.Equal(c, []string{"2", "4", "saved", "lost", "6", "7", "8"}, c.readValues())
+			return
+		}
 		assert.Equal(
 			c,
 			"2 of its rows are saved; 3 written or deleted rows of collection 2 are lost",
@@ -519,8 +528,8 @@ func TestDamagedLogResumesWithoutRepairIfNothingIsLost(t *testing.T) {
 }
 
 func TestFollowerOfALostChunkSeesTheRefusalBeforeTheRepair(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		c.startOwnerOfShards("a", Limits{TailBytes: 1}, makeShard(testCollection, 1)).copiesFail.Store(true)
+	runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
+		c.startOwnerOfShards("a", Limits{TailBytes: 1}, makeShard(testCollection, 1)).copiesFail.Store(!hasCopies)
 		follower := c.startFollower(c.client, testSelector, 1)
 		c.waitForValues(follower, c.appendValues("2", "3", "4"))
 		time.Sleep(10 * time.Second)
@@ -528,7 +537,11 @@ func TestFollowerOfALostChunkSeesTheRefusalBeforeTheRepair(t *testing.T) {
 		c.repairLog()
 		require.Len(c, follower.result, 1)
 		assert.Equal(c, &DamagedError{Log: testLog, Sequence: 3}, <-follower.result)
-		assert.Equal(c, []string{"2", "4"}, c.waitForValues(c.startFollower(c.client, testSelector, 1), 4))
+		expected := []string{"2", "4"}
+		if hasCopies {
+			expected = []string{"2", "3", "4"}
+		}
+		assert.Equal(c, expected, c.waitForValues(c.startFollower(c.client, testSelector, 1), 4))
 	})
 }
 

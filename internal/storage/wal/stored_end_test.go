@@ -29,10 +29,11 @@ func (o *testOwner) failStoredEnds() {
 }
 
 func TestStoredEndRevealsLostLastChunks(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
 		first := c.startOwner("a", Limits{})
-		first.copiesFail.Store(true)
+		first.copiesFail.Store(!hasCopies)
 		c.appendNumbers(5)
+		c.requireStoredEnd(7, hasCopies)
 		first.kill()
 		for _, sequence := range []uint64{4, 5, 6} {
 			c.replaceObject(formatTestKey(sequence), nil)
@@ -107,18 +108,15 @@ func TestStoredEndsOfALongLogOverwriteNoKeyWithoutBound(t *testing.T) {
 }
 
 func TestOwnerReplacesADamagedStoredEnd(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		c.startOwner("a", Limits{}).copiesFail.Store(true)
-		c.appendValues("x")
+	runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
+		c.startOwner("a", Limits{}).copiesFail.Store(!hasCopies)
+		c.requireStoredEnd(c.appendValues("x")+1, hasCopies)
 		key := catalog.FormatSpanEndPrefix(testLog) + "0000000000001024"
 		outdated, _, err := c.store.Get(c.ctx, key)
 		require.NoError(c, err)
 		for _, content := range [][]byte{nil, []byte("corrupt"), outdated} {
 			c.replaceObject(key, content)
-			sequence := c.appendValues("y")
-			storedEnd, err := c.catalog.ReadLogEnd(c.ctx, testLog)
-			require.NoError(c, err)
-			require.Equal(c, sequence+1, storedEnd)
+			c.requireStoredEnd(c.appendValues("y")+1, hasCopies)
 		}
 	})
 }
@@ -178,9 +176,9 @@ func TestSuccessorWhoseFenceIsLostDuringItsWaitFencesAgain(t *testing.T) {
 }
 
 func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutCopies(t, func(c *testCluster, hasCopies bool) {
 		owner := c.startOwner("a", Limits{})
-		owner.copiesFail.Store(true)
+		owner.copiesFail.Store(!hasCopies)
 		owner.setInterceptor(func(_ context.Context, request objstore.Request, apply func() error) error {
 			err := apply()
 			if err == nil && request.Method == "PUT" && isStoredEndKey(request.Key) {
@@ -188,10 +186,7 @@ func TestWriteIsAcknowledgedOnceIfTheResponseOfTheStoredEndIsLost(t *testing.T) 
 			}
 			return err
 		})
-		sequence := c.appendValues("x", "y")
-		end, err := catalog.New(c.store).ReadLogEnd(c.ctx, testLog)
-		require.NoError(c, err)
-		require.Equal(c, sequence+1, end)
+		c.requireStoredEnd(c.appendValues("x", "y")+1, hasCopies)
 		require.Equal(c, []string{"x", "y"}, c.readValues())
 	})
 }

@@ -54,7 +54,7 @@ func TestFenceSurvivesTrimAndStopsAPausedOwner(t *testing.T) {
 }
 
 func TestFenceBelowTheTrimPointDoesNotCount(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutClaims(t, func(c *testCluster, hasClaims bool) {
 		previous := c.startOwner("a", Limits{})
 		successor := c.addOwner("b", Limits{})
 		unblock := successor.blockRequests(
@@ -62,19 +62,25 @@ func TestFenceBelowTheTrimPointDoesNotCount(t *testing.T) {
 		)
 		successor.SetAssignments(successor.makeAssignments())
 		time.Sleep(time.Second)
-		c.deleteClaim(2)
+		fenceCount := c.letOwnerPassClaim(previous, 2, hasClaims)
 		c.appendValues("2", "3", "4")
-		c.trimLog(4)
+		c.trimLog(4 + fenceCount)
 		unblock()
 		successor.waitUntilActive()
 
 		c.assignLog(successor)
-		assert.EqualValues(c, 6, c.appendValues("6"))
-		assert.Equal(
-			c,
-			map[uint64]chunk.Type{1: chunk.Fence, 2: chunk.Fence, 4: chunk.Data, 5: chunk.Fence, 6: chunk.Data},
-			c.readTypes(),
-		)
+		assert.Equal(c, 6+fenceCount, c.appendValues("6"))
+		expected := map[uint64]chunk.Type{
+			1:              chunk.Fence,
+			2:              chunk.Fence,
+			4 + fenceCount: chunk.Data,
+			5 + fenceCount: chunk.Fence,
+			6 + fenceCount: chunk.Data,
+		}
+		if hasClaims {
+			expected[3] = chunk.Fence
+		}
+		assert.Equal(c, expected, c.readTypes())
 		assert.False(c, previous.isActive())
 	})
 }

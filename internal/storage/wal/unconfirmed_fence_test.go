@@ -11,7 +11,7 @@ import (
 )
 
 func TestNoReaderPassesAFenceWhileThePredecessorCanTakeItsKey(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
+	runWithAndWithoutClaims(t, func(c *testCluster, hasClaims bool) {
 		previous, successor := c.startOwner("a", Limits{}), c.addOwner("b", Limits{})
 		follower := c.startFollower(c.client, testSelector, 1)
 		c.waitForValues(follower, c.appendValues("2"))
@@ -33,10 +33,18 @@ func TestNoReaderPassesAFenceWhileThePredecessorCanTakeItsKey(t *testing.T) {
 		reports := successor.CollectReports()
 
 		c.replaceObject(formatTestKey(3), nil)
-		c.deleteClaim(3)
-		response, err := previous.Append(c.ctx, makeRequest(3, 3, false))
-		require.NoError(c, err)
-		require.EqualValues(c, 3, response.GetSequence())
+		if hasClaims {
+			// The chunk takes the fence's key, but is not acknowledged.
+			ctx, cancel := context.WithTimeout(c.ctx, appendAttemptTimeout)
+			defer cancel()
+			_, err := previous.Append(ctx, makeRequest(3, 3, false))
+			require.Error(c, err)
+		} else {
+			c.deleteClaim(3)
+			response, err := previous.Append(c.ctx, makeRequest(3, 3, false))
+			require.NoError(c, err)
+			require.EqualValues(c, 3, response.GetSequence())
+		}
 		successor.waitUntilActive()
 		require.Equal(c, []string{"2", "3", "x"}, c.waitForValues(follower, c.appendValues("x")))
 		require.Empty(c, reports, "a shard would advance to the reported end")
