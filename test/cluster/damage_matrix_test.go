@@ -20,6 +20,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/segue-db/segue/api/seguepb"
@@ -37,8 +38,10 @@ const (
 	refusalTimeout  = 1500 * time.Millisecond
 	recoveryTimeout = 45 * time.Second
 	// firstLoggedKey is the first of the keys that are each in one unflushed chunk.
-	firstLoggedKey        = 10_000
-	loggedKeyCount        = 3
+	firstLoggedKey = 10_000
+	loggedKeyCount = 4
+	// keyedWriteKey is the one of those keys whose insert has an idempotency key.
+	keyedWriteKey         = firstLoggedKey + 1
 	damageCaseConcurrency = 4
 	// conversionLimit is a setting that the earlier cluster record lacks.
 	conversionLimit = 1 << 30
@@ -124,6 +127,11 @@ func getStatusError(status *commonpb.Status) error {
 		return errors.New(status.GetReason())
 	}
 	return nil
+}
+
+// sendKeyedWrite inserts keyedWriteKey, always with the same idempotency key.
+func (c *testCluster) sendKeyedWrite() error {
+	return c.insertKey(metadata.AppendToOutgoingContext(c.ctx, "idempotency-key", "logged"), "items", keyedWriteKey)
 }
 
 // insertKey writes one row, whose version is its key.
@@ -240,7 +248,12 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	}
 	c.restartNodes(getLogRole(generation))
 	for key := int64(firstLoggedKey); key < firstLoggedKey+loggedKeyCount; key++ {
-		c.retryUntilSuccess(func() error { return c.insertKey(c.ctx, "items", key) })
+		if key == keyedWriteKey {
+			c.waitForNoticeChunk()
+			c.retryUntilSuccess(c.sendKeyedWrite)
+		} else {
+			c.retryUntilSuccess(func() error { return c.insertKey(c.ctx, "items", key) })
+		}
 		items.versions[key] = key
 	}
 	c.killNodes()
@@ -257,10 +270,31 @@ func createBucketImage(t *testing.T, generation format.Generation) *bucketImage 
 	return image
 }
 
+// waitForNoticeChunk returns when the log ends with a chunk that has only delivery notices.
+func (c *testCluster) waitForNoticeChunk() {
+	c.retryUntilSuccess(func() error {
+		objects, err := c.store.List(c.ctx, catalog.FormatLogPrefix(0), "", 0)
+		require.NoError(c.t, err)
+		data, _, err := objstore.Read(c.ctx, c.store, objects[len(objects)-1].Key)
+		require.NoError(c.t, err)
+		index, err := chunk.DecodeIndex(data)
+		require.NoError(c.t, err)
+		if !hasOnlyNotices(index) {
+			return fmt.Errorf("the last chunk has the sections %v", index.Sections)
+		}
+		return nil
+	})
+}
+
+// hasOnlyNotices recognizes the padding record of such a chunk, which belongs to no collection.
+func hasOnlyNotices(index *chunk.Index) bool {
+	return len(index.Sections) == 1 && index.Sections[0].CollectionID == 0
+}
+
 // selectKeys chooses one object of each kind, in the collection with itemsID where it has one.
 func (image *bucketImage) selectKeys(c *testCluster, itemsID uint64) {
 	// loggedSequences omits the chunks that have only delivery notices.
-	var fenceSequence uint64
+	var fenceSequence, noticeSequence uint64
 	var loggedSequences []uint64
 	for _, key := range slices.Sorted(maps.Keys(image.objects)) {
 		if !strings.HasPrefix(key, catalog.LogsPrefix) {
@@ -273,20 +307,24 @@ func (image *bucketImage) selectKeys(c *testCluster, itemsID uint64) {
 			fenceSequence, loggedSequences, image.requiredKeys = index.Sequence, nil, nil
 		} else if slices.ContainsFunc(index.Sections, func(s chunk.Section) bool { return s.CollectionID == itemsID }) {
 			loggedSequences = append(loggedSequences, index.Sequence)
+		} else if hasOnlyNotices(index) && len(loggedSequences) == 1 {
+			noticeSequence = index.Sequence
 		}
 	}
 	require.Len(c.t, loggedSequences, loggedKeyCount)
-	chunkSequence := loggedSequences[loggedKeyCount-2]
+	chunkSequence, keyedSequence := loggedSequences[loggedKeyCount-2], loggedSequences[keyedWriteKey-firstLoggedKey]
 	image.keysByKind = map[string]string{
 		"cluster record": catalog.ClusterKey, "directory": catalog.DirectoryKey, "ID counter": catalog.AutoIDKey,
 		"trim point": catalog.FormatTrimKey(0), "collection record": catalog.FormatCollectionKey(itemsID),
-		"manifest": catalog.FormatManifestKey(itemsID, 0),
-		"fence":    catalog.FormatChunkKey(0, fenceSequence),
-		"chunk":    catalog.FormatChunkKey(0, chunkSequence),
+		"manifest":     catalog.FormatManifestKey(itemsID, 0),
+		"fence":        catalog.FormatChunkKey(0, fenceSequence),
+		"chunk":        catalog.FormatChunkKey(0, chunkSequence),
+		"keyed chunk":  catalog.FormatChunkKey(0, keyedSequence),
+		"notice chunk": catalog.FormatChunkKey(0, noticeSequence),
 	}
 	require.Len(c.t, image.objects[image.keysByKind["fence"]], chunk.FenceSize)
 	// A chunk's key has no earlier version, but a fence of another owner can take it after its loss.
-	for _, sequence := range []uint64{fenceSequence, chunkSequence} {
+	for _, sequence := range []uint64{fenceSequence, chunkSequence, keyedSequence, noticeSequence} {
 		image.earlierObjects[catalog.FormatChunkKey(0, sequence)] = chunk.EncodeFence(
 			chunk.Identity{Sequence: sequence},
 		)
@@ -392,6 +430,8 @@ var damageCases = []damageCase{
 	{kind: "tombstone file", losesDeletes: true},
 	{kind: "index", isAutomatic: true},
 	{kind: "codebook", isAutomatic: true},
+	{kind: "keyed chunk", maxLostRowCount: 1},
+	{kind: "notice chunk"},
 }
 
 func TestEveryKindOfObjectMayBeMissingCorruptOrRolledBack(t *testing.T) {
@@ -473,6 +513,7 @@ func (test damageCase) run(c *testCluster, image *bucketImage, fault string) {
 	}
 	c.waitForRows("later", image.versions["later"], damageCase{})
 	versions := c.waitForRows("items", image.versions["items"], test)
+	c.resendKeyedWrite(versions, !test.isAutomatic)
 	c.requireNoReuse(image, key, versions)
 	c.retryUntilSuccess(func() error {
 		result, err := inspect.CheckBucket(c.ctx, c.store)
@@ -538,6 +579,31 @@ func (c *testCluster) waitForRows(name string, acknowledged map[int64]int64, tes
 		require.Len(c.t, versions, len(acknowledged)-lostRowCount, "deleted rows of collection %s", name)
 	}
 	return versions
+}
+
+// resendKeyedWrite requires that a resend undoes no delete, and succeeds only if its row was written. It updates versions.
+func (c *testCluster) resendKeyedWrite(versions map[int64]int64, mayHaveLoss bool) {
+	_, wasSaved := versions[keyedWriteKey]
+	if wasSaved {
+		c.retryUntilSuccess(func() error {
+			result, err := milvuspb.NewMilvusServiceClient(c.admin.GetConnection()).Delete(c.ctx,
+				&milvuspb.DeleteRequest{CollectionName: "items", Expr: fmt.Sprintf("id in [%d]", keyedWriteKey)})
+			return errors.Join(err, getStatusError(result.GetStatus()))
+		})
+		delete(versions, keyedWriteKey)
+	}
+	c.retryUntilSuccess(func() error {
+		err := c.sendKeyedWrite()
+		if err == nil && !wasSaved {
+			versions[keyedWriteKey] = keyedWriteKey
+		}
+		// After a remedy that may have lost writes, the resend writes nothing and reports an unknown outcome.
+		if err != nil && mayHaveLoss && strings.Contains(err.Error(), "with a new key") {
+			return nil
+		}
+		return err
+	})
+	c.waitForRows("items", versions, damageCase{})
 }
 
 // requireNoReuse writes to the recovered cluster, whose collection "items" has versions.
