@@ -42,4 +42,4 @@ Since 0.7.0, a drain waits a minute for an iterator that was abandoned. Two test
 | `verify`, seed 11 | 97 s | 100 s, passed | |
 | `verify`, seeds 12 to 14 | Not run | 221, 142 and 170 s, passed | It keeps 1 s. An upgrade of seed 12 waited for iterators that faults had ended, and took over 2 of the 3 minutes that a stage may take. Random seeds would fail CI now and then, unless that limit were raised. |
 
-`SEGUE_ITERATOR_PAUSE` does not change what `verify` accepts as a correct iteration.
+`SEGUE_ITERATOR_PAUSE` does not change what `verify` accepts as a correct iteration. `verify --features` has no rollout, and [now runs at the default](../bugs/bug-2851-blind-spots-of-verify.md).

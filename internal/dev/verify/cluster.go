@@ -70,8 +70,12 @@ func (r *run) startCluster(ctx context.Context, random *rand.Rand) (state *local
 	config.ServerFlags = map[string][]string{}
 	maps.Copy(config.ServerFlags, r.config.Cluster.ServerFlags)
 	config.ServerFlags[localcluster.RoleCoordinator] = flags
-	// The iterators never pause, and one that a fault has ended would delay each restart by a minute.
-	config.Environment = append([]string{"GOMAXPROCS=2", "SEGUE_ITERATOR_PAUSE=1s"}, config.Environment...)
+	environment := []string{"GOMAXPROCS=2"}
+	if !r.config.Features {
+		// An iterator that a fault has ended would delay each wave of a rollout by a minute, and exceed stageTimeout.
+		environment = append(environment, "SEGUE_ITERATOR_PAUSE=1s")
+	}
+	config.Environment = append(environment, config.Environment...)
 	r.addEvent(
 		"seed %d: generation %d, %d logs, coordinator flags %v",
 		r.config.Seed,

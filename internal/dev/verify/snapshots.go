@@ -85,11 +85,15 @@ func (r *run) scanRestoredRows(ctx context.Context, client *client, restored tab
 }
 
 // exerciseSnapshots creates, restores and drops snapshots until ctx ends. It keeps the first one for
-// the whole run. An operation that a fault interrupts is abandoned.
+// the whole run. An operation that a fault interrupts is abandoned, but restores count like the runs of a script.
 func (r *run) exerciseSnapshots(ctx context.Context, random *rand.Rand) {
+	restores := &script{name: "snapshot restore", run: func(ctx context.Context, random *rand.Rand) error {
+		return r.scanSnapshot(ctx, r.snapshots[random.IntN(len(r.snapshots))])
+	}}
+	defer r.checkScriptCounts([]*script{restores})
 	for syncutil.Sleep(ctx, drawDuration(random, r.config.Duration/40, r.config.Duration/12)) {
 		if r.createSnapshot(ctx, r.collections[random.IntN(len(r.collections))]) == nil && !r.restoresPaused.Load() {
-			_ = r.scanSnapshot(ctx, r.snapshots[random.IntN(len(r.snapshots))])
+			restores.runAndCount(ctx, random)
 		}
 		if len(r.snapshots) > maxSnapshotCount {
 			index := 1 + random.IntN(maxSnapshotCount)
