@@ -49,3 +49,16 @@ so a node with little memory requests flushes earlier. The table has imports of 
 
 **With spilled rows.** That import at 250 MiB still ended a node in 2 of 13 runs of 0.8.0. Its rows have 32 bytes of vector, so most of their memory is keys, history and lists, which are not spilled.
 Six of the runs recorded the nodes: they mapped 87 MiB when idle, and up to 229 MiB after 2 million rows, when the import reached its timeout. None of those six crashed, so the allocation that fails is unknown.
+
+**A smaller limit of unflushed rows.** A heap profile of that import had 119 MiB live, of which about 65 were unflushed rows. Their limit was never below 32 MiB, and with spare capacity they take twice their counted size.
+With 20% of garbage and the 87 MiB of an idle node, that is the whole limit. Since 0.9.0, the 32 MiB are at most a fifth of the heap that such rows may fill: 15 MiB at this limit, and unchanged from 425 MiB on (`TestUnflushedRowsAndTheirCopyFitTheHeapOfASmallNode`).
+These runs had a timeout that lets the import finish, three at a time on a host with a load average of 100 to 290.
+
+| Limit, rows | Runs with a crash, before | After | Mapped MiB, before | After |
+| --- | --- | --- | --- | --- |
+| 250 MiB, 3 million | 2 of 9 | 0 of 9 | 227 to 251 | 215 to 233 |
+| 250 MiB, 8 million | Not run | 1 of 1 | | |
+| 200 MiB, 3 million | Not run | 4 of 4 | | |
+
+The import took 53 to 68 s, and about 45 to 65 s before. So the bug stays, and its expected failure now has 200 MiB. Loads may fill 90% of the heap, which leaves nothing for garbage and fragmentation under `RLIMIT_DATA`.
+A lower share would refuse rows that earlier releases load, [as it did once](bug-302-load-memory.md).

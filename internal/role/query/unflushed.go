@@ -23,6 +23,9 @@ const (
 	baseMemoryBytes        = 384 << 20
 	unflushedMemoryDivisor = 4
 	minUnflushedLimitBytes = 32 << 20
+	// A small node has only 1/smallHeapDivisor of the heap for Required allocations instead. With their spare capacity, the
+	// rows take twice their size, and a load copies them.
+	smallHeapDivisor = 5
 	// The replicas are measured again after each measurementStepBytes of log records.
 	measurementStepBytes  = 1 << 20
 	unflushedPollInterval = 50 * time.Millisecond
@@ -77,10 +80,15 @@ func (c *component) newUnflushedLimiter() *unflushedLimiter {
 		replicas: &c.replicas, budget: c.budget, views: c.views, flushCollection: c.requestFlush,
 		refuseWrites: c.env.Log.RequestBackpressure, changes: make(chan struct{}, 1),
 		dropIndexes: func(cause error) { c.observeRefusal(memory.Required, cause) },
-		getLimitBytes: func() int64 {
-			return max((c.budget.GetLimitBytes()-baseMemoryBytes)/unflushedMemoryDivisor, minUnflushedLimitBytes)
-		},
+		getLimitBytes: func() int64 { return computeUnflushedLimitBytes(c.budget) },
 	}
+}
+
+func computeUnflushedLimitBytes(budget *memory.Budget) int64 {
+	return max(
+		(budget.GetLimitBytes()-baseMemoryBytes)/unflushedMemoryDivisor,
+		min(minUnflushedLimitBytes, budget.GetHeapLimitBytes(memory.Required)/smallHeapDivisor),
+	)
 }
 
 func (c *component) requestFlush(collectionID uint64) {

@@ -1,4 +1,4 @@
-"""An import ends a query node whose RLIMIT_DATA is 250 MiB. The control has 600 MiB."""
+"""An import ends a query node whose RLIMIT_DATA is 200 MiB. The control has 600 MiB."""
 
 import resource
 import sys
@@ -7,7 +7,7 @@ import numpy as np
 from harness import Cluster, report_result
 
 NODE_IDS = ("query-1", "query-2")
-DATA_LIMIT_BYTES = (600 if "control" in sys.argv[3:] else 250) << 20
+DATA_LIMIT_BYTES = (600 if "control" in sys.argv[3:] else 200) << 20
 ROW_COUNT, DIMENSION = 3_000_000, 8
 
 with Cluster("--query-cores=4") as cluster:
