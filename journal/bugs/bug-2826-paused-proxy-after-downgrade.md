@@ -18,3 +18,6 @@ On real processes, with 10 inserts waiting at the paused proxy, a count then tim
 
 **What remains.** A paused proxy of a release up to 0.7.0 still does it. Both binaries of that case are released.
 `TestKnownBugEarlierProxyThatHasMissedADowngradeLogsANewerRecord` shows it with a client and an owner that act like them.
+
+**Why no later release can fix it.** In one execution the old proxy has crashed before the downgrade, and in another it is paused. Its lease has expired in both, and it has sent nothing. The downgrade must end in the first, so it ends in the second.
+After the restart, the proxy, the owner and the replicas all run released binaries. That owner compares no record with the gate, so nothing that the downgrade stores can make it refuse only this proxy.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -15,49 +16,58 @@ import (
 
 const outdatedProxyInterval = time.Second
 
-// proxyRoutings has the last routing that each registered proxy is known to have applied, by incarnation. It is nil
-// for a proxy that an earlier leader has found outdated.
-type proxyRoutings map[uint64]*seguepb.Routing
+// proxyRouting is the last routing that a proxy is known to have applied.
+type proxyRouting struct {
+	// routing is nil for a proxy that an earlier leader has found outdated.
+	routing *seguepb.Routing
+	// isVerified is false while the proxy has applied no routing of this term. Its own can be older than routing.
+	isVerified bool
+}
+
+// proxyRoutings has each registered proxy, by incarnation.
+type proxyRoutings map[uint64]proxyRouting
+
+// proxyListing is the content of node.OutdatedProxiesValue.
+type proxyListing struct {
+	outdated, unverified []uint64
+	// isNeeded is set if a proxy without a stream may be outdated, even if too few others are ready to list it.
+	isNeeded bool
+}
 
 // publishOutdatedProxies keeps node.OutdatedProxiesValue current until the term ends.
 func (t *term) publishOutdatedProxies() {
 	var routings proxyRoutings
-	var stored []uint64
-	for isStoredKnown := false; syncutil.Sleep(t.ctx, outdatedProxyInterval); {
+	var stored []byte
+	for isStoredKnown := true; syncutil.Sleep(t.ctx, outdatedProxyInterval); {
 		if routings == nil {
-			data, err := t.registry.GetValue(t.ctx, node.OutdatedProxiesValue)
-			if err != nil {
+			var err error
+			if stored, err = t.registry.GetValue(t.ctx, node.OutdatedProxiesValue); err != nil {
 				continue
 			}
-			_, stored = node.DecodeIncarnations(data)
-			// An inherited list is stored again with this epoch.
-			routings, isStoredKnown = proxyRoutings{}, len(stored) == 0
-			for _, incarnation := range stored {
-				routings[incarnation] = nil
+			_, inherited := node.DecodeIncarnations(stored)
+			routings = proxyRoutings{}
+			for _, incarnation := range inherited {
+				routings[incarnation] = proxyRouting{}
 			}
 		}
-		var outdated []uint64
-		if routings, outdated = t.scheduler.listOutdatedProxies(
-			routings,
-		); !isStoredKnown ||
-			!slices.Equal(outdated, stored) {
-			err := t.registry.PutValue(
-				t.ctx,
-				node.OutdatedProxiesValue,
-				node.EncodeIncarnations(t.mirror.Epoch(), outdated),
-			)
-			stored, isStoredKnown = outdated, err == nil
+		var listing proxyListing
+		routings, listing = t.scheduler.listOutdatedProxies(routings)
+		data := node.EncodeIncarnations(t.mirror.Epoch(), listing.outdated)
+		data = node.AppendUnverifiedIncarnations(data, listing.unverified)
+		// A proxy that a lost etcd has listed stays so while the value is absent.
+		if !isStoredKnown || !bytes.Equal(data, stored) && (len(stored) > 0 || listing.isNeeded) {
+			stored, isStoredKnown = data, t.registry.PutValue(t.ctx, node.OutdatedProxiesValue, data) == nil
 		}
 	}
 }
 
 // listOutdatedProxies returns the successor of previous, and the proxies that should take no calls. It lists none
 // unless at least as many others are ready.
-func (s *scheduler) listOutdatedProxies(previous proxyRoutings) (routings proxyRoutings, incarnations []uint64) {
+func (s *scheduler) listOutdatedProxies(previous proxyRoutings) (routings proxyRoutings, listing proxyListing) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.routing == nil {
-		return previous, nil
+		return previous, listing
 	}
 	routings, readyCount := proxyRoutings{}, 0
 	for _, member := range s.listMembersLocked() {
@@ -65,22 +75,28 @@ func (s *scheduler) listOutdatedProxies(previous proxyRoutings) (routings proxyR
 			continue
 		}
 		incarnation := member.registration.GetIncarnation()
-		routing, isKnown := previous[incarnation]
-		if !isKnown || member.live && member.hasApplied(s.revision) {
-			routing = s.routing
+		known, isKnown := previous[incarnation]
+		if hasApplied := member.live && member.hasApplied(s.revision); !isKnown || hasApplied {
+			known = proxyRouting{s.routing, hasApplied}
 		}
-		routings[incarnation] = routing
+		routings[incarnation] = known
 		switch {
 		case member.live && member.report.GetReady() && !member.report.GetDrainRequested():
 			readyCount++
-		case !member.live && (routing == nil || lacksReplicas(routing, s.routing)):
-			incarnations = append(incarnations, incarnation)
+		case !member.live && (known.routing == nil || lacksReplicas(known.routing, s.routing)):
+			listing.outdated = append(listing.outdated, incarnation)
+		case !member.live && !known.isVerified:
+			listing.unverified = append(listing.unverified, incarnation)
 		}
 	}
-	if readyCount < len(incarnations) {
-		return routings, nil
+	listing.isNeeded = len(listing.outdated)+len(listing.unverified) > 0
+	if readyCount < len(listing.outdated)+len(listing.unverified) {
+		listing.unverified = nil
 	}
-	return routings, incarnations
+	if readyCount < len(listing.outdated) {
+		listing.outdated = nil
+	}
+	return routings, listing
 }
 
 // lacksReplicas reports whether a shard that current can read has none of the replicas that earlier lists for it.

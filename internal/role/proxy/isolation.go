@@ -10,6 +10,7 @@ import (
 	"github.com/segue-db/segue/internal/base/syncutil"
 	"github.com/segue-db/segue/internal/cluster/node"
 	"github.com/segue-db/segue/internal/protocol/rest"
+	"github.com/segue-db/segue/internal/storage/catalog"
 )
 
 const (
@@ -44,18 +45,40 @@ func (v *routeValidity) observeLeader(directive *seguepb.NodeDirective) {
 func (v *routeValidity) isOutdated() bool { return v.isListed.Load() && !v.IsFresh() }
 
 // pollListing returns when ctx ends. A failed read changes nothing, nor does a new etcd without the value. A list
-// from before the last directive's epoch is ignored, since a leader before 0.8.0 does not clear it.
+// from before the last directive's epoch is ignored, since a leader before 0.8.0 does not clear it. An unverified
+// proxy counts as listed from the first poll at which lacksRoute is true, because it then gets no further read.
 func (v *routeValidity) pollListing(
 	ctx context.Context, incarnation uint64, getValue func(ctx context.Context, name string) ([]byte, error),
+	lacksRoute func() bool,
 ) {
 	for syncutil.Sleep(ctx, listingPollInterval) {
 		if v.IsFresh() {
 			v.isListed.Store(false)
 		} else if data, err := getValue(ctx, node.OutdatedProxiesValue); err == nil && len(data) > 0 {
 			epoch, incarnations := node.DecodeIncarnations(data)
-			v.isListed.Store(epoch >= v.leaderEpoch.Load() && slices.Contains(incarnations, incarnation))
+			isListed := slices.Contains(incarnations, incarnation) ||
+				node.HasUnverifiedIncarnation(data, incarnation) && (v.isListed.Load() || lacksRoute())
+			v.isListed.Store(epoch >= v.leaderEpoch.Load() && isListed)
 		}
 	}
+}
+
+// lacksRoute reports whether a collection has no route, or a read waits for a shard that none of its nodes serves.
+func (r *router) lacksRoute() bool {
+	table := r.table.Load()
+	for name, collectionID := range table.names.GetCollections() {
+		if table.byID[collectionID] == nil && !catalog.IsReservedName(name) {
+			return true
+		}
+	}
+	for _, target := range table.byID {
+		for class := range target.queues {
+			if target.queues[class].outages.count.Load() > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // watchIsolation calls closeConnections once in each isolation, at least drainDelay after /readyz has begun to fail.
