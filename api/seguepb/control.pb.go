@@ -1042,7 +1042,7 @@ func (x *HeapReport) GetRebuildBytes() uint64 {
 // The durations of a node's polls of the cluster record, which idle and busy nodes make alike.
 type StoreLatency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shortest of the last few, without its wait for the node's own uploads.
+	// The shortest of the last few.
 	LowUs uint64 `protobuf:"varint,1,opt,name=low_us,json=lowUs,proto3" json:"low_us,omitempty"`
 	// The second longest of a longer period.
 	HighUs        uint64 `protobuf:"varint,2,opt,name=high_us,json=highUs,proto3" json:"high_us,omitempty"`

@@ -18,23 +18,22 @@ const (
 // storeLatency has the durations of the node's last polls of the cluster record.
 type storeLatency struct {
 	mutex sync.Mutex
-	// samples has the oldest first. lowSamples omits the waits for the node's own uploads, which any log owner would
-	// have. samples keeps them, because a deduction from a node's high_us would make its peers look slow.
-	samples, lowSamples []time.Duration
+	// samples has the oldest first.
+	samples []time.Duration
 }
 
 // addPoll counts a failed poll like a timeout, since a prompt refusal would make the node's peers look slow.
-func (l *storeLatency) addPoll(duration, uploadDelay time.Duration, err error) {
+func (l *storeLatency) addPoll(duration time.Duration, err error) {
 	if err != nil {
-		duration, uploadDelay = bucketFaultTimeout, 0
+		duration = bucketFaultTimeout
 	}
+	l.addSample(duration)
+}
+
+func (l *storeLatency) addSample(duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.samples = append(l.samples[max(len(l.samples)+1-highLatencySampleCount, 0):], duration)
-	l.lowSamples = append(
-		l.lowSamples[max(len(l.lowSamples)+1-lowLatencySampleCount, 0):],
-		max(duration-uploadDelay, 0),
-	)
 }
 
 // buildReport returns the value of NodeReport.store_latency.
@@ -46,7 +45,7 @@ func (l *storeLatency) buildReport() *seguepb.StoreLatency {
 		return nil
 	}
 	return &seguepb.StoreLatency{
-		LowUs:  uint64(slices.Min(l.lowSamples).Microseconds()),
+		LowUs:  uint64(slices.Min(l.samples[sampleCount-lowLatencySampleCount:]).Microseconds()),
 		HighUs: uint64(slices.Sorted(slices.Values(l.samples))[sampleCount-2].Microseconds()),
 	}
 }

@@ -24,7 +24,7 @@ func TestStoreLatencyIsLowAfterOneFastPollAndHighAfterTwoSlowOnes(t *testing.T) 
 		{time.Millisecond, 1, 1e3, 1e3},
 	} {
 		for range step.sampleCount {
-			latency.addPoll(step.duration, 0, nil)
+			latency.addSample(step.duration)
 		}
 		report := latency.buildReport()
 		require.Equal(t, step.expectedLowUs, report.GetLowUs(), "%+v", step)
@@ -35,16 +35,7 @@ func TestStoreLatencyIsLowAfterOneFastPollAndHighAfterTwoSlowOnes(t *testing.T) 
 func TestPromptRefusalsAreNoLowStoreLatency(t *testing.T) {
 	var latency storeLatency
 	for range highLatencySampleCount {
-		latency.addPoll(time.Millisecond, 0, os.ErrPermission)
+		latency.addPoll(time.Millisecond, os.ErrPermission)
 	}
 	require.EqualValues(t, bucketFaultTimeout.Microseconds(), latency.buildReport().GetHighUs())
-}
-
-func TestWaitForOwnUploadsIsDeductedOnlyFromTheLowStoreLatency(t *testing.T) {
-	var latency storeLatency
-	for range highLatencySampleCount {
-		latency.addPoll(time.Second, time.Second-time.Millisecond, nil)
-	}
-	require.EqualValues(t, 1e3, latency.buildReport().GetLowUs())
-	require.EqualValues(t, 1e6, latency.buildReport().GetHighUs())
 }

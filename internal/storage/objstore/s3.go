@@ -75,7 +75,6 @@ type S3 struct {
 	verifiesCRC32C  atomic.Bool
 	hasFailedUpload atomic.Bool
 	hasIdleTimeout  bool
-	uploads         uploadTracker
 }
 
 // NewS3 returns a client. It sends no request.
@@ -251,10 +250,6 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 
 // Put implements Store. The service stores nothing unless the body matches its digests.
 func (s *S3) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
-	// A paced upload lasts long without filling the link.
-	if options.Pacer == nil {
-		defer s.uploads.finishUpload(s.uploads.startUpload(len(data)))
-	}
 	if options.Parallel && options.IfMatch == "" && options.Pacer == nil && len(data) >= minMultipartBytes &&
 		s.canUseMultipart(ctx) {
 		return s.createInParts(ctx, key, data, func() error { return s.checkAbsent(ctx, key) })
