@@ -18,6 +18,10 @@
 
 **Test.** `TestAcceptanceOfABucketDeletesItsAgedEndsAndCheckpoints`. On real processes with two stale checkpoints, 0.8.0 applied 512 of 1,100 keyed resends twice, and the fix none. The stale aged end was shown only in the simulation.
 
-**Cost.** Two listings and the DELETEs, once per acceptance. The first takeover then reads the index of each untrimmed chunk.
+**Second fix.** An independent tester (a model) of the fix showed that newer request archives remained too. They acknowledged all 40 repeated writes that the restore had discarded, and stored no row; so did 0.8.0.
+That start now also deletes each archive that ends above both the stored end and the trim point of its log. The others describe chunks that the bucket has had, and a mere move must keep them.
+`TestOnlyArchivesAboveTheEndOfTheirLogAreDiscarded` checks the rule, and the tester's script now finds every row.
+
+**Cost.** Four listings and the DELETEs, once per acceptance. The first takeover then reads the index of each untrimmed chunk.
 
 **Limits.** The first start after the restore needs this release. A restore that skips the acceptance is not covered.

@@ -14,8 +14,11 @@ import (
 func TestAcceptanceOfABucketDeletesItsAgedEndsAndCheckpoints(t *testing.T) {
 	config := emulatortest.StartStore(t)
 	store := connectStore(t, config)
-	keptKeys := []string{"trim/ends/0", catalog.NamedMarkerKey, "trim/requests/0/0000000000000004"}
-	deletedKeys := []string{"trim/aged-ends/0/60", "trim/aged-ends/1/300", "trim/checkpoints/0/0000000000000256"}
+	keptKeys := []string{"trim/ends/0", catalog.NamedMarkerKey}
+	deletedKeys := []string{
+		"trim/aged-ends/0/60", "trim/aged-ends/1/300", "trim/checkpoints/0/0000000000000256",
+		"trim/requests/0/0000000000000004",
+	}
 	listKeys := func() (keys []string) {
 		objects, err := objstore.List(t.Context(), store, "trim/", "", 0)
 		require.NoError(t, err)

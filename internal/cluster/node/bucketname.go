@@ -10,6 +10,7 @@ import (
 
 	"github.com/segue-db/segue/internal/storage/catalog"
 	"github.com/segue-db/segue/internal/storage/objstore"
+	"github.com/segue-db/segue/internal/storage/wal"
 )
 
 // acceptanceSteps tells an operator how to start on a bucket that may be an outdated copy.
@@ -51,6 +52,9 @@ func (p *process) completeAcceptance(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := wal.DeleteDiscardedArchives(ctx, p.store); err != nil {
+		return err
 	}
 	return objstore.Delete(ctx, p.store, catalog.AcceptedMarkerKey)
 }

@@ -25,7 +25,9 @@ const (
 	resendWindowRequestCount = 1 << 23
 )
 
-func formatArchivePrefix(log uint32) string { return fmt.Sprintf("trim/requests/%d/", log) }
+const archivesPrefix, archiveCopiesPrefix = "trim/requests/", "trim/request-copies/"
+
+func formatArchivePrefix(log uint32) string { return fmt.Sprintf("%s%d/", archivesPrefix, log) }
 
 // formatArchiveKey names an archive by its end, so the trim point and each archive lead to the one before.
 func formatArchiveKey(log uint32, end uint64) string {
@@ -33,7 +35,9 @@ func formatArchiveKey(log uint32, end uint64) string {
 }
 
 // formatArchiveCopyPrefix is outside catalog.ShadowsPrefix, where the release d58eb88 expects only records.
-func formatArchiveCopyPrefix(log uint32) string { return fmt.Sprintf("trim/request-copies/%d/", log) }
+func formatArchiveCopyPrefix(log uint32) string {
+	return fmt.Sprintf("%s%d/", archiveCopiesPrefix, log)
+}
 
 // listArchiveKeys returns the key of an archive, and that of its copy.
 func listArchiveKeys(log uint32, end uint64) []string {
