@@ -14,7 +14,8 @@ When the PUT ended, its marker became the latest again. A proxy that had read th
 `TestChunkDoesNotReverseTheOrderOfItsMarkerAndALaterOne` fails without it. In two alternating runs of the tester's script on a loaded machine, 258 and 380 of 1,500 pairs both succeeded before, and none after.
 It costs one map lookup for each notice that arrives during a PUT, and changes no message.
 
-**Remains.** Calls that share no row, which both succeed and are both stored. A partial upsert whose competitor is logged between its lookup and its token.
+**Remains.** A proxy reads only the oldest and the latest marker, so it can miss the logged one among three or more. Another independent tester (a model) saw several successes in 109 of 1,200 groups of four calls, and in 3 of 1,200 pairs.
+Also calls that share no row, which both succeed and are both stored. A partial upsert whose competitor is logged between its lookup and its token.
 
 | Rejected, without an implementation | Why |
 | --- | --- |

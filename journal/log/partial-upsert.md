@@ -40,7 +40,7 @@ An older owner lacks the method, so its writes run one at a time.
 - The chain ends at a request ID that the log has already. The later rows include that resend's patch, which must not apply again.
 - A successor without a result must not repeat its append: its row includes patches that may have been refused. It reads again, under the same ID.
 - A revocation waits for the head's reservation, but not for its successors, so it ends the chain.
-- Each successor's client answers a PING after the token. One that needs over 50 ms waits for a later chain, or becomes a head.
+- Each successor's client answers a PING after the token. One that needs over 50 ms, plus twice the head's own PING, waits for a later chain, or becomes a head.
 
 One run of 5 s each, with 2 proxies, the store above, and a machine at a load of about 100 on 32 cores. No call failed.
 

@@ -25,7 +25,7 @@ const (
 	// openAttemptCount is the number of a head's attempts that take successors with any keys. After a conflict the owner
 	// reserves only the keys of the first attempt, so other keys could make every attempt fail.
 	openAttemptCount = 2
-	// successorConfirmTimeout bounds the delay that the PING of one client adds to a chain.
+	// successorConfirmTimeout bounds the delay that the PING of one client adds to the chain of a nearby head.
 	successorConfirmTimeout = 50 * time.Millisecond
 )
 
@@ -90,7 +90,7 @@ func (o *writeOperation) appendChains(ctx context.Context, head *queuedWrite, pa
 			}
 		})
 	}
-	candidates = listConfirmedWrites(candidates)
+	candidates = listConfirmedWrites(candidates, o.getSuccessorTimeout())
 	if reads.Wait(); readError != nil {
 		// Each write reports such an error when it runs as a head.
 		candidates = nil
@@ -157,13 +157,19 @@ func (o *writeOperation) selectSuccessors(writes []*queuedWrite, parts []*logPar
 	return selected
 }
 
+// getSuccessorTimeout admits the clients that are as distant as the head's, or their chains would have no successor. A
+// confirmation takes one round trip, or two behind an earlier PING. The head must finish within keyQueueTimeout.
+func (o *writeOperation) getSuccessorTimeout() time.Duration {
+	return successorConfirmTimeout + min(2*o.confirmDuration, keyQueueTimeout/2)
+}
+
 // listConfirmedWrites returns the writes whose clients still wait. It follows the chain's token, as in acquireTokens.
-func listConfirmedWrites(writes []*queuedWrite) []*queuedWrite {
+func listConfirmedWrites(writes []*queuedWrite, timeout time.Duration) []*queuedWrite {
 	confirmed := make([]*queuedWrite, len(writes))
 	var group sync.WaitGroup
 	for index, write := range writes {
 		group.Go(func() {
-			ctx, cancel := context.WithTimeout(write.ctx, successorConfirmTimeout)
+			ctx, cancel := context.WithTimeout(write.ctx, timeout)
 			defer cancel()
 			if o := write.operation; o.confirmCaller(ctx) == nil &&
 				o.announceAttempt(ctx, o.listUnloggedParts()...) == nil {
