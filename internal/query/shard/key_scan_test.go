@@ -15,11 +15,11 @@ import (
 )
 
 func TestReplicaWithoutKeyIndexAgreesWithLog(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := generateHistory(t, 200+seed)
-			replica, revision := c.newReplica([]*seguepb.HashRange{wholeRange, halfRanges[1]}[seed]), 0
+			replica, revision := c.newReplica([]*seguepb.HashRange{wholeRange, halfRanges[1]}[seed/2]), 0
 			c.loadRecords(replica, c.history[0])
 			applyChunk := func() error {
 				if sequence := replica.GetEndSequence(); sequence < c.getEndSequence() {

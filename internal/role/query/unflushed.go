@@ -79,7 +79,7 @@ func (c *component) newUnflushedLimiter() *unflushedLimiter {
 	return &unflushedLimiter{
 		replicas: &c.replicas, budget: c.budget, views: c.views, flushCollection: c.requestFlush,
 		refuseWrites: c.env.Log.RequestBackpressure, changes: make(chan struct{}, 1),
-		dropIndexes: func(cause error) { c.observeRefusal(memory.Required, cause) },
+		dropIndexes:   func(cause error) { c.observeRefusal(memory.Required, cause) },
 		getLimitBytes: func() int64 { return computeUnflushedLimitBytes(c.budget) },
 	}
 }
