@@ -58,7 +58,8 @@ These runs had a timeout that lets the import finish, three at a time on a host 
 | --- | --- | --- | --- | --- |
 | 250 MiB, 3 million | 2 of 9 | 0 of 9 | 227 to 251 | 215 to 233 |
 | 250 MiB, 8 million | Not run | 1 of 1 | | |
-| 200 MiB, 3 million | Not run | 4 of 4 | | |
+| 200 MiB, 3 million | Not run | 5 of 5 | | |
+| 300 MiB, 13 million of 2-d in one shard | 1 of 1 | 1 of 1 | | |
 
-The import took 53 to 68 s, and about 45 to 65 s before. So the bug stays, and its expected failure now has 200 MiB. Loads may fill 90% of the heap, which leaves nothing for garbage and fragmentation under `RLIMIT_DATA`.
+The import took 53 to 68 s, and about 45 to 65 s before. So the bug stays, and its expected failure now has 200 MiB and that timeout; with 30 s, two runs ended before a crash. Loads may fill 90% of the heap, which leaves nothing for garbage and fragmentation under `RLIMIT_DATA`.
 A lower share would refuse rows that earlier releases load, [as it did once](bug-302-load-memory.md).

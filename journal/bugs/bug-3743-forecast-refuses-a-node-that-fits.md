@@ -15,6 +15,7 @@ A lower bound of garbage than 20% near the limit was considered. It would gain o
 | --- | --- | --- | --- |
 | The same | 340 | 200 | The conversion's own admission, which would have waited too |
 | 1 million keys of 150 bytes | 220 | 126 | The same |
+| 100,000 vectors of 1,024 dimensions | 220 | 155 | The forecast, 209 for 200, of which 96 are the allowance for the runtime |
 
 **Test.** `TestIndexesThatANodeWouldOmitCauseNoRefusal`.
 

@@ -16,7 +16,7 @@ with Cluster("--query-cores=4") as cluster:
         resource.prlimit(pid, resource.RLIMIT_DATA, (DATA_LIMIT_BYTES,) * 2)
     path = cluster.directory / "rows.npy"
     np.save(path, np.random.default_rng(0).random((ROW_COUNT, DIMENSION), np.float32))
-    flags = ["--collection=products", "--create", "--shards=16", "--timeout=30s"]
+    flags = ["--collection=products", "--create", "--shards=16", "--timeout=100s"]
     result = cluster.run_ctl("import", path, *flags, check=False)
     assert cluster.create_client().has_collection("products"), result.stderr
     crashed_ids = [
