@@ -252,7 +252,7 @@ func (i *importer) hasKeys(file *input) bool {
 
 func (i *importer) importFile(ctx context.Context, file *input) error {
 	hasKeys, fileSchema := i.hasKeys(file), widenSchema(i.collection.schema)
-	hasPartitionColumn := file.hasPartitionColumn()
+	hasPartitionColumn := file.hasPartitionColumn(i.options.Renames)
 	if hasPartitionColumn {
 		fileSchema.Fields = append(fileSchema.Fields, partitionField)
 	}

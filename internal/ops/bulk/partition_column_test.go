@@ -267,3 +267,29 @@ func TestInterleavedPartitionsShareRequestsAcrossChunks(t *testing.T) {
 	require.Equal(t, expected, service.namesByKey)
 	require.LessOrEqual(t, service.upsertCount, 2*partitionCount)
 }
+
+func TestRenamedColumnOfAnExportSelectsThePartitions(t *testing.T) {
+	original := newPartitionRowService()
+	original.namesByKey[1] = "_default"
+	require.NoError(t, original.importFile(t, writeInput(t, "rows.jsonl", `{"id":1,"vector":[1],"region":"north"}`)))
+	path, err := exportPartitions(t, original, "rows.jsonl")
+	require.NoError(t, err)
+
+	target := newPartitionRowService()
+	_, err = Import(t.Context(), target, ImportOptions{
+		Collection: "items", Paths: []string{path}, Create: true, Renames: map[string]string{"region": "$partition"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, map[int64]string{1: "north"}, target.namesByKey)
+}
+
+func TestImportSendsNoRowAfterOneOfAnAbsentPartition(t *testing.T) {
+	service := newPartitionRowService("monday")
+	require.NoError(t, service.importFile(t, writeInput(t, "first.jsonl", `{"id":1,"vector":[1]}`)))
+	_, err := Import(t.Context(), service, ImportOptions{Collection: "items", Paths: []string{writeInput(t, "rows.jsonl",
+		`{"id":1,"vector":[1]}
+		{"id":2,"vector":[2],"$partition":"sunday"}
+		{"id":3,"vector":[3],"$partition":"monday"}`)}})
+	require.ErrorContains(t, err, `row 2: the partition "sunday"`)
+	require.NotContains(t, service.namesByKey, int64(3))
+}

@@ -15,10 +15,12 @@ import (
 const maxBufferedChunkCount = 32
 
 // hasPartitionColumn reports whether the name of partitionField means a row's partition. Another program can have
-// rewritten an export without its definition. In JSON Lines with a definition that lists none, it is a dynamic key.
-func (l *layout) hasPartitionColumn() bool {
+// rewritten an export without its definition. In JSON Lines with a definition that lists none, it is a dynamic key,
+// unless it is a target of renames.
+func (l *layout) hasPartitionColumn(renames map[string]string) bool {
 	if l.format == JSONLines {
-		return l.definition == nil || len(l.definition.Partitions) > 0
+		return l.definition == nil || len(l.definition.Partitions) > 0 ||
+			slices.Contains(slices.Collect(maps.Values(renames)), partitionField.GetName())
 	}
 	return l.hasColumn(partitionField.GetName())
 }
@@ -120,13 +122,13 @@ func (i *importer) sendPartitionedRows(ctx context.Context, decoded decodedChunk
 	}
 	for row := range keys.Len() {
 		name := namesByKey[string(keys.Bytes(row))]
+		// The definition lacks a partition that was created during the export.
+		if err := i.preparePartition(ctx, name); err != nil {
+			return &RowError{Row: decoded.rowNumbers[row], Err: err}
+		}
 		rowsByName[name] = append(rowsByName[name], uint32(row))
 	}
 	for _, name := range slices.Sorted(maps.Keys(rowsByName)) {
-		// The definition lacks a partition that was created during the export.
-		if err := i.preparePartition(ctx, name); err != nil {
-			return err
-		}
 		selected := decoded.selectListedRows(rowsByName[name])
 		selected.partitionName, selected.partitionNames = name, nil
 		if err := i.sendRows(ctx, selected); err != nil {
