@@ -20,6 +20,8 @@ Each number is the expired iterators of 24, after a flush and a crash of the fir
 | Is paused for 8 s | 10, 14, 12 | 0, 0, 0 |
 | Gets the log 0.9 s late | 14, 11, 13, with only the second cause fixed | 0, 0, 0 |
 
+An independent tester (a model) showed that the row for 8 s holds only for first pages early in the pause. After about 4 s the node has left the routing, and 20 of 20 iterators then expired, as in 0.8.0.
+
 **Wrong guesses.** We blamed the pause on the first cause, but a resumed node had read the log before each load. We also suspected a stale first replica, but every page is a Strong read.
 
 **Cost.** A load that would skip log records scans the keys of the node's retained views. If a page is announced, it can start 1 s later. The bound is needed because the replica can depend on that load:

@@ -49,6 +49,7 @@ CASES = [
 # These faults depend on a race, a latency or a peak of memory.
 INTERMITTENT_CASES = [
     ("BUG-302", "import_ends_query_node_at_low_data_limit"),
+    ("BUG-3800", "paused_replica_stalls_search_iterator"),
     ("BUG-313", "interrupted_upload_on_minio_stops_log"),
     ("BUG-980", "closed_client_makes_equal_delete_fail"),
 ]
