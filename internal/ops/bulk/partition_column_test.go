@@ -286,10 +286,14 @@ func TestRenamedColumnOfAnExportSelectsThePartitions(t *testing.T) {
 func TestImportSendsNoRowAfterOneOfAnAbsentPartition(t *testing.T) {
 	service := newPartitionRowService("monday")
 	require.NoError(t, service.importFile(t, writeInput(t, "first.jsonl", `{"id":1,"vector":[1]}`)))
-	_, err := Import(t.Context(), service, ImportOptions{Collection: "items", Paths: []string{writeInput(t, "rows.jsonl",
-		`{"id":1,"vector":[1]}
+	_, err := Import(
+		t.Context(),
+		service,
+		ImportOptions{Collection: "items", Paths: []string{writeInput(t, "rows.jsonl",
+			`{"id":1,"vector":[1]}
 		{"id":2,"vector":[2],"$partition":"sunday"}
-		{"id":3,"vector":[3],"$partition":"monday"}`)}})
+		{"id":3,"vector":[3],"$partition":"monday"}`)}},
+	)
 	require.ErrorContains(t, err, `row 2: the partition "sunday"`)
 	require.NotContains(t, service.namesByKey, int64(3))
 }
