@@ -12,3 +12,5 @@ A client that a nearby head omits becomes a head itself, and then takes the othe
 **Test.** `TestChainWaitsForClientsThatAreAsDistantAsItsHead`. In the tester's script, 38 to 42 calls per second succeed from 4 s after the outage.
 
 **Cost.** A silent successor delays the chain of a distant head by that time instead of 50 ms. Nearby heads are unchanged.
+
+**A race in the first version.** The parts of one write stored the PING's duration concurrently. The race detector showed that in `TestConcurrentBlindAndDependentWritesAreLinearizable`, in the full CI. The value is now atomic.

@@ -160,7 +160,7 @@ func (o *writeOperation) selectSuccessors(writes []*queuedWrite, parts []*logPar
 // getSuccessorTimeout admits the clients that are as distant as the head's, or their chains would have no successor. A
 // confirmation takes one round trip, or two behind an earlier PING. The head must finish within keyQueueTimeout.
 func (o *writeOperation) getSuccessorTimeout() time.Duration {
-	return successorConfirmTimeout + min(2*o.confirmDuration, keyQueueTimeout/2)
+	return successorConfirmTimeout + min(2*time.Duration(o.confirmNanoseconds.Load()), keyQueueTimeout/2)
 }
 
 // listConfirmedWrites returns the writes whose clients still wait. It follows the chain's token, as in acquireTokens.

@@ -34,5 +34,7 @@ func TestChainWaitsForClientsThatAreAsDistantAsItsHead(t *testing.T) {
 }
 
 func TestVerySlowHeadDoesNotLetASilentClientOutlastTheQueueTimeout(t *testing.T) {
-	assert.Less(t, (&writeOperation{confirmDuration: time.Minute}).getSuccessorTimeout(), keyQueueTimeout)
+	var head writeOperation
+	head.confirmNanoseconds.Store(int64(time.Minute))
+	assert.Less(t, head.getSuccessorTimeout(), keyQueueTimeout)
 }
