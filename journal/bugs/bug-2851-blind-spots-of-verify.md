@@ -2,8 +2,27 @@
 
 **Finder.** A review of the checker, by a model.
 
-**`verify` still passes on 0.6.0,** whose [losses beside a change of the catalog](../log/change-order-model.md) it was meant to show. Seed 1 of the upgrade, and seed 2 with `--features`, passed on the servers of aa75b5b0.
-Its clients hold no part of a write across a partition's drop, and take no snapshot of a collection with partitions. No such client was added. CI has `TestEachCallHasOneOrderWithEachCatalogChange` for those losses, of which 11 cases fail on 0.6.0.
+**Symptom.** `verify` passed on the servers of 0.6.0 (aa75b5b0), whose [losses beside a change of the catalog](../log/change-order-model.md) it was meant to show. Each needs one call, one change and a write in a particular order, which random faults almost never produce.
+
+**Fix.** Seven [clients](../../test/README.md#a-run) arrange such an order after the faults have ended. `verify --features --secure --duration 30s` now fails on 0.6.0 in each of the seeds 9201 to 9204. The upgrade run without `--features` and `--secure` has none of these clients, since it ends on generation 2.
+
+| Family of 0.6.0 | Client | Seeds with a violation | Not detected |
+| --- | --- | --- | --- |
+| A partly logged write continues under another schema | Write across a partition's drop | 2 of 4; the other two had one log | Deletes, and masked keys |
+| A removal applies to rows that lack earlier writes | Snapshot across a partition's drop | 3 of 4 | A lagging replica |
+| The expiry clock counts only successful swaps | Raised TTL | 4 of 4 | An undrop, and an outage of the bucket |
+| A resend is validated before it is looked up | Resent write after a partition's drop | 4 of 4 | A resend after an added field or an alias move |
+| The proxy assumes that the client has an answer | None | | All: it needs an overload at the moment of a resend, or nginx |
+| A catalog call that changes nothing is not ordered | Resent drop of an absent partition | 4 of 4 | A TTL's drop after a timeout |
+| A read of several steps mixes two moments of the catalog | Search iterator across a lowered TTL | 4 of 4 | Released partitions, exports and backups |
+| Access changes have no history | Resent creation of a role, with `--secure` | 4 of 4 | A caller that is checked against a cached record |
+
+The resends have an idempotency key, so they need no lost response. The clients do not run under the random faults, where expired rows may return after an outage of the coordinators.
+A first version delayed the log owner by 1 s: writes then exceeded their 6 s timeout, and showed no loss. 400 ms shows it.
+
+**On the current servers,** 15 seeds with `--features` and 2 with `--secure` passed, and no run of a new client had to be repeated. A seed with `--secure --downgrade` failed for [another reason](bug-3880-trimmed-chunks-outlast-a-downgrade.md).
+
+**Cost.** The clients run beside the other scripts of stage 8. With `--features`, those took 9 to 14 s, against 8 to 12 s in three upgrade runs, which have only the role's client.
 
 | Blind spot | State |
 | --- | --- |

@@ -24,6 +24,8 @@ type Partition struct {
 	PeerRole string `json:"peer_role,omitempty"`
 	// Delay is added to everything that the node sends, on connections of both kinds.
 	Delay time.Duration `json:"delay_ns,omitempty"`
+	// DelayedAddress, if set, restricts Delay to the connections that the node opens to that advertised address.
+	DelayedAddress string `json:"delayed_address,omitempty"`
 }
 
 // RelayedNode is a node whose traffic passes the relay. Addresses are HOST:PORT.
@@ -163,10 +165,13 @@ func (r *relay) waitUntilConnected(source, target string) (address string) {
 	}
 }
 
-func (r *relay) getDelay(advertisedAddress string) time.Duration {
+func (r *relay) getDelay(sender, target string) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.nodes[advertisedAddress].Partition.Delay
+	if partition := r.nodes[sender].Partition; partition.DelayedAddress == "" || partition.DelayedAddress == target {
+		return partition.Delay
+	}
+	return 0
 }
 
 func (r *relay) forwardConnection(client net.Conn, source, target, response string) {
@@ -190,7 +195,7 @@ func (r *relay) forwardConnection(client net.Conn, source, target, response stri
 		for {
 			count, readErr := origin.Read(buffer)
 			r.waitUntilConnected(source, target)
-			if writer.writeAfter(buffer[:count], r.getDelay(sender)) != nil || readErr != nil {
+			if writer.writeAfter(buffer[:count], r.getDelay(sender, target)) != nil || readErr != nil {
 				return
 			}
 		}

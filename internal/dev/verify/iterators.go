@@ -37,7 +37,15 @@ func (w *workload) iterateRange(ctx context.Context, random *rand.Rand, kind his
 		if kind == history.KindScan {
 			return w.client.iterateQuery(ctx, c.table, operation, filter, pageSize)
 		}
-		return w.client.iterateSearch(ctx, c.table, operation, filter, pageSize, w.drawQuery(random))
+		return w.client.iterateSearch(
+			ctx,
+			c.table,
+			operation,
+			filter,
+			pageSize,
+			w.drawQuery(random),
+			func() error { return nil },
+		)
 	})
 }
 
@@ -68,9 +76,10 @@ func (c *client) iterateQuery(
 	}
 }
 
-// iterateSearch sends the requests of pymilvus's search iterator.
+// iterateSearch sends the requests of pymilvus's search iterator, and calls afterPage between them.
 func (c *client) iterateSearch(
 	ctx context.Context, t table, operation *history.Operation, filter string, pageSize int64, query []float32,
+	afterPage func() error,
 ) error {
 	operation.Detail += " search iterator"
 	request := newSearchRequest(t, true, filter, query, pageSize)
@@ -90,6 +99,9 @@ func (c *client) iterateSearch(
 			return err
 		}
 		if err := appendPage(operation, rows); err != nil {
+			return err
+		}
+		if err := afterPage(); err != nil {
 			return err
 		}
 		cursor := response.GetResults().GetSearchIteratorV2Results()

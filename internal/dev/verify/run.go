@@ -289,8 +289,9 @@ func (r *run) runUnderLoad(ctx context.Context, random *rand.Rand) error {
 
 func (r *run) checkFinalState(ctx context.Context) error {
 	r.addEvent("final checks")
-	r.checkScriptsSucceed(ctx, append(r.listScripts(),
-		&script{name: "reuse of a name", run: r.recreateCollection}, &script{name: "REST calls", run: r.sendRESTCalls}))
+	r.checkScriptsSucceed(ctx, slices.Concat(r.listScripts(), []*script{
+		{name: "reuse of a name", run: r.recreateCollection}, {name: "REST calls", run: r.sendRESTCalls},
+	}, r.listChangeOrderScripts()))
 	if r.canForceSplit() {
 		if err := retryUntilSuccess(ctx, stageTimeout, r.writeAcrossSplit); err != nil {
 			return fmt.Errorf("write across a split: %w", err)

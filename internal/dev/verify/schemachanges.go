@@ -183,26 +183,35 @@ func (c *client) callEachEndpoint(call func(endpoint *client) error) error {
 	return errors.Join(errs...)
 }
 
+func (t table) createNamedPartition(ctx context.Context, sender *client) error {
+	request := &milvuspb.CreatePartitionRequest{CollectionName: t.name, PartitionName: namedPartition}
+	return bindRequest(milvuspb.MilvusServiceClient.CreatePartition, request)(ctx, sender)
+}
+
+func (t table) dropNamedPartition(ctx context.Context, sender *client) error {
+	request := &milvuspb.DropPartitionRequest{CollectionName: t.name, PartitionName: namedPartition}
+	return bindRequest(milvuspb.MilvusServiceClient.DropPartition, request)(ctx, sender)
+}
+
+func (t table) bindTTLChange(seconds string) func(context.Context, *client) error {
+	return bindRequest(milvuspb.MilvusServiceClient.AlterCollection, &milvuspb.AlterCollectionRequest{
+		CollectionName: t.name, Properties: []*commonpb.KeyValuePair{{Key: "collection.ttl.seconds", Value: seconds}},
+	})
+}
+
 // listPartitionSteps replaces namedPartition by an empty one.
 func (c *modeledCollection) listPartitionSteps() []modelStep {
-	drop := bindRequest(milvuspb.MilvusServiceClient.DropPartition,
-		&milvuspb.DropPartitionRequest{CollectionName: c.name, PartitionName: namedPartition})
-	create := bindRequest(milvuspb.MilvusServiceClient.CreatePartition,
-		&milvuspb.CreatePartitionRequest{CollectionName: c.name, PartitionName: namedPartition})
 	return []modelStep{
-		{"drop the partition", drop, func() {
+		{"drop the partition", c.dropNamedPartition, func() {
 			maps.DeleteFunc(c.rows, func(_ int64, row modeledRow) bool { return row.isInNamedPartition })
 		}},
-		{"create the partition", create, func() { c.hasNamedPartition = true }},
+		{"create the partition", c.createNamedPartition, func() { c.hasNamedPartition = true }},
 	}
 }
 
 // newTTLStep sets or removes a TTL under which no row expires during a run.
 func (c *modeledCollection) newTTLStep(random *rand.Rand) modelStep {
-	request := &milvuspb.AlterCollectionRequest{CollectionName: c.name, Properties: []*commonpb.KeyValuePair{
-		{Key: "collection.ttl.seconds", Value: drawElement(random, "0", longTTLSeconds)},
-	}}
-	return modelStep{"change the TTL", bindRequest(milvuspb.MilvusServiceClient.AlterCollection, request), func() {}}
+	return modelStep{"change the TTL", c.bindTTLChange(drawElement(random, "0", longTTLSeconds)), func() {}}
 }
 
 // drawSteps returns at most one change of the schema, and a write of slots that depends on it.
