@@ -21,3 +21,6 @@ A call that can never fit is refused at once as invalid, as before.
 **Tests.** `TestBurstOfCallsThatEachFitAloneMakesProgress`, `TestOnlyOneGrowthWaitsAndOnlyUntilItsTimeout`.
 
 **Cost.** One atomic load for each growth above 256 KiB. A refusal can come a second later, during which a partial upsert holds its keys.
+
+**Regression, never released.** An independent tester (a model) of the fix held the budget with two slow uploads, and repeated one query that could not fit. Each attempt waited for 1 s, so 71% of another client's upserts of 512 KiB were refused, against 6% in 0.8.0.
+After a wait has failed, no call now waits for 9 s (`TestRepeatedCallThatNeverFitsRarelyExcludesOtherCalls`). A burst whose admitted calls take over a second then makes progress less often.

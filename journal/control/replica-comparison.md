@@ -42,3 +42,8 @@ At one per second, that is 0.24% and 0.12% of a core, and only while the release
 - Wrong values in few rows: a canary stage of 30 s samples up to 480 rows of 30 shards.
 - Anything with one replica, or beside a release before 0.7.0, which reports no position.
 - Which replica is wrong. An old one that has diverged halts the upgrade too, and may have the only copy of its rows.
+
+## What an independent tester (a model) found
+
+- A build whose flush drops tombstones passed, and 35 of 70 deleted keys returned. Both replicas load the same wrong file.
+- After a halt, an upgrade to a corrected build halts at once, because the wrong canary still serves. That is left as it is: the difference is real, and the halt prints the rollback.

@@ -86,3 +86,37 @@ func TestOnlyOneGrowthWaitsAndOnlyUntilItsTimeout(t *testing.T) {
 		require.NoError(t, late.Grow(partBytes))
 	})
 }
+
+func TestRepeatedCallThatNeverFitsRarelyExcludesOtherCalls(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		const partBytes, attemptCount = 2 * maxSmallReservation, 600
+		budget := NewMemoryBudget(8 * partBytes)
+		upload := budget.NewReservation()
+		require.NoError(t, upload.Grow(4*partBytes))
+		var isStopped atomic.Bool
+		var client sync.WaitGroup
+		client.Go(func() {
+			for ; !isStopped.Load(); time.Sleep(10 * time.Millisecond) {
+				call := budget.NewReservation()
+				if call.Grow(partBytes) != nil || call.Grow(3*partBytes) == nil {
+					t.Error("expected the admission of the call, and the refusal of its growth")
+				}
+				call.Release()
+			}
+		})
+		refusedCount := 0
+		time.Sleep(time.Microsecond)
+		for range attemptCount {
+			write := budget.NewReservation()
+			if write.Grow(partBytes) != nil {
+				refusedCount++
+			}
+			write.Release()
+			time.Sleep(100 * time.Millisecond)
+		}
+		isStopped.Store(true)
+		client.Wait()
+		require.Greater(t, refusedCount, attemptCount/20, "the priority returns after its pause")
+		require.LessOrEqual(t, refusedCount, attemptCount/8)
+	})
+}

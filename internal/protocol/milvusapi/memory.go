@@ -27,6 +27,8 @@ const (
 	responseMemoryDivisor = 5
 	// The reservation with the priority polls for a growth until growthTimeout.
 	growthTimeout, growthPollInterval = time.Second, 2 * time.Millisecond
+	// After such a timeout, no reservation waits for priorityPause, so that futile waits take a tenth of the time at most.
+	priorityPause = 9 * growthTimeout
 )
 
 // byteCounter is a sum of reservations with a limit.
@@ -65,6 +67,8 @@ type MemoryBudget struct {
 	// for awaitedBytes, other large reservations leave them free. It is the only one that waits, so none can deadlock.
 	isPriorityTaken atomic.Bool
 	awaitedBytes    atomic.Int64
+	// lastTimeoutTime is nil, or the end of the last wait that has failed.
+	lastTimeoutTime atomic.Pointer[time.Time]
 	// OnOverload, if set before the first reservation, is called for each ErrUnavailable of a Reservation.
 	OnOverload func()
 }
@@ -132,6 +136,9 @@ func (r *Reservation) Grow(byteCount int) error {
 // arrivals of a burst would refill the budget, and each would be refused when it grows.
 func (r *Reservation) waitForGrowth(byteCount, limit int64) (isAdded bool) {
 	b := r.budget
+	if last := b.lastTimeoutTime.Load(); last != nil && time.Since(*last) < priorityPause {
+		return false
+	}
 	if r.size == 0 || r.size+byteCount <= maxSmallReservation || r.mustNotWait ||
 		!r.hasPriority && !b.isPriorityTaken.CompareAndSwap(false, true) {
 		return false
@@ -144,6 +151,7 @@ func (r *Reservation) waitForGrowth(byteCount, limit int64) (isAdded bool) {
 			return true
 		}
 	}
+	b.lastTimeoutTime.Store(new(time.Now()))
 	return false
 }
 
