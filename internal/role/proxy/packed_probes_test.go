@@ -36,7 +36,8 @@ func TestProbesArePackedOnlyIfAllProxiesAndReplicasHaveTheFeature(t *testing.T) 
 			r.router.table.Load().byID[1].codebooks = []*codebookEntry{entry}
 			// The requests of an audit would replace lastRequest.
 			r.auditor.budget.TryAcquire(&recall.Account{}, nil, 1, 0)
-			expected := [][]byte{trained.Rank(nil, []float32{3}, ivf.RankOptions{K: 5, PacksProbes: test.isPacked})}
+			probes := trained.Rank(nil, []float32{3}, ivf.RankOptions{K: 5, PacksProbes: test.isPacked})
+			expected := [][]byte{probes, probes}
 			checkRequest := func(request *seguepb.ReadRequest, search *seguepb.Search) {
 				assert.Equal(t, expected, search.GetProbes())
 				assert.Equal(
@@ -46,20 +47,41 @@ func TestProbesArePackedOnlyIfAllProxiesAndReplicasHaveTheFeature(t *testing.T) 
 				)
 			}
 
-			_, err := r.Search(t.Context(), collection, makeSearch(0, 5, 3))
+			_, err := r.Search(t.Context(), collection, makeSearch(0, 5, 3, 3))
 			require.NoError(t, err)
 			checkRequest(nodes[0].lastRequest.Load(), nodes[0].lastRequest.Load().GetSearch())
 
 			for _, mock := range nodes {
 				mock.setHook(func(response *seguepb.ReadResponse) *seguepb.ReadResponse {
-					response.HitCounts = []uint32{0}
+					response.HitCounts = []uint32{0, 0}
 					return response
 				})
 			}
-			request := &milvusapi.CompoundRequest{Searches: []milvusapi.SearchRequest{*makeSearch(0, 5, 3)}}
+			request := &milvusapi.CompoundRequest{Searches: []milvusapi.SearchRequest{*makeSearch(0, 5, 3, 3)}}
 			_, err = r.SearchCompound(t.Context(), collection, request)
 			require.NoError(t, err)
 			checkRequest(nodes[0].lastRequest.Load(), nodes[0].lastRequest.Load().GetSubSearches()[0].GetSearch())
 		})
+	}
+}
+
+func TestProbesOfOneVectorArePackedOnlyForManyCalls(t *testing.T) {
+	trained, nodes := trainCodebook(t), startNodes(t, minPackedCallCount)
+	for nodeCount, isPacked := range map[int]bool{1: false, minPackedCallCount - 1: false, minPackedCallCount: true} {
+		replicas := make([][]*mockNode, minPackedCallCount)
+		for index := range replicas {
+			replicas[index] = []*mockNode{nodes[index%nodeCount]}
+		}
+		collection := makeCollection(replicas...)
+		r := newTestReader(t, Config{}, collection)
+		target := r.router.table.Load().byID[1]
+		entry := &codebookEntry{reference: &seguepb.CodebookReference{Id: 9, FieldId: 101}}
+		entry.loaded.Store(trained)
+		target.codebooks = []*codebookEntry{entry}
+		search := &read{reader: r, readPlan: planSearch(collection, makeSearch(0, 5, 3))}
+		search.requiredFeatures |= feature.PackedProbes
+		search.rankCentroids(t.Context(), target)
+		expected := trained.Rank(nil, []float32{3}, ivf.RankOptions{K: 5, PacksProbes: isPacked})
+		assert.Equal(t, [][]byte{expected}, search.search.GetProbes(), "%d nodes", nodeCount)
 	}
 }
