@@ -35,7 +35,7 @@ The levels have 6 bits each, but a search reads only a tenth to a half of them. 
 
 The encoding is lossless: hits, scanned codes and candidates are equal. So it has no recall to trade, and the nodes of a mixed cluster agree. Only in a batch do more vectors get probes, which changes a few hits, and so the proxies switch together.
 
-**The trade.** A call costs 6 µs more in the executor, and saves 1.1 to 1.7 µs on loopback, with segments of 64 KB and 1,448 bytes. That is 2.2 KB for about 4.5 µs, or 4 Gbit/s for each core. A real network saves more. We use it for any number of shards, since that ratio does not depend on them.
+**The trade.** A call costs 6 µs more in the executor, and saves 1.1 to 1.7 µs on loopback, with segments of 64 KB and 1,448 bytes. That is 2.2 KB for about 4.5 µs, or 4 Gbit/s for each core. A real network saves more. 0.8.0 used it for any number of shards, since that ratio does not depend on them. [Since 0.9.0](../measurements/cost-of-fixes-in-0.9.0.md#packed-probes-alone), a single vector needs 16 calls.
 The proxy needs 6 µs more per search to pack. Together with the shares, the executors take 10% less, by these figures. `RankOptions.PacksProbes` selects the former encoding, which older nodes need anyway.
 
 ## What failed

@@ -295,7 +295,25 @@ A more sensitive detection only moves the load at which the proxies disagree. **
 Three more runs had 2 million rows, 2 cores per node and stages of 10 s, at a load average of 85 to 112. They were worse: an admitted p99 of 638, 214 and 175 ms, and 40, 32 and 21 times the other collection's p99.
 The echo's p99 was 10 to 252 ms, and the nodes got 2.4 to 3.3 of their 4 cores. The goodput met its target, and no search failed.
 
-The full scenario needs an idle host, and was not run.
+## The benchmark on an idle host
+
+Three runs of the full `overload` on 0.8.0 (b09d740b), on a separate 32-core machine. None had a failed search, a violation or a refusal after the surge.
+
+| | Seed 940151 | Seed 940152 | Seed 940153 | Target |
+| --- | --- | --- | --- | --- |
+| Goodput, of a capacity of 11,980, 11,320 and 11,800 searches/s | 105% | 107% | 104% | 90% |
+| Admitted p99, ms | 36 | 40 | 36 | 50 |
+| The other collection's p99 in the surge, of its baseline | **2.24** | 1.80 | 1.88 | 2 |
+| The same beside scans | 1.96 | 1.41 | 1.47 | 2 |
+| That p99 in the baseline, at the capacity and in the surge, ms | 3.5, 6.4, 7.8 | 4.4, 7.5, 8.0 | 4.1, 7.5, 7.6 | |
+| In the surge's first second, ms | 29 | 23 | 31 | |
+
+**Two runs met all targets, and one missed one by 0.9 ms.** The surge's p99 is about equal in all three, and the miss has the lowest baseline. Two things stand in the way.
+
+- **Busy cores.** At the capacity, without any overload, the other collection's p99 is already 1.7 to 1.8 times its baseline. At half of the capacity, in the recovery, it was about 11 ms; the cause of that was not examined.
+- **The start of the surge.** Its first second has a p99 of 23 to 31 ms, and the others 6 to 11. That is probably the time until the verdict.
+
+A verdict that the query nodes share with all proxies was not built. It would help if one proxy missed the surge, which shows as an admitted p99 above 100 ms, and no run had that. It remains the idea for seeds 23 and 36 of the simulation.
 
 ## Limits
 
