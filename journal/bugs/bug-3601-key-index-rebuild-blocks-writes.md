@@ -46,3 +46,7 @@ In the last run, a `compact` of all rows at the limit was loaded too. The run be
 **Cost.** None while loads fit, except one test of a flag per lookup and batch. On a nearly full node, each rebuild refuses writes for a few seconds, during which a read by key hashes every key of its shard.
 
 **Tests.** `internal/role/query/key_rebuild_test.go`, which replaces the expected failure, and `TestReplicaWithoutKeyIndexAgreesWithLog`.
+
+**Regression, never released.** An independent tester (a model) killed one of two query nodes. The other's first loads then took the memory of its released indexes, so its own collections refused even deletes for the remaining 80 s; 0.8.0 refused none.
+The refusal now ends 12 s after the release. A replica that still lacks its index then scans for each batch, and refuses writes only if that makes it lag. Reads by key stay slow until memory is free.
+`TestReplicaThatKeepsLackingMemoryForItsKeyIndexRefusesWritesOnlyAtFirst` had asserted the lasting refusal.

@@ -15,6 +15,8 @@ const (
 	// A replica whose load still fails after keyIndexReleaseTimeout indexes its current segments again, and keeps that
 	// index for keyIndexRetentionTime.
 	keyIndexReleaseTimeout, keyIndexRetentionTime = 10 * time.Second, time.Minute
+	// keyIndexRefusalTime includes the attempt that follows keyIndexReleaseTimeout.
+	keyIndexRefusalTime = keyIndexReleaseTimeout + 2*time.Second
 )
 
 var errKeyIndexMissing = fmt.Errorf("%w for the key index, so each lookup of keys is a scan", memory.ErrExhausted)
@@ -38,11 +40,20 @@ func (r *replica) handleLoadFailure(ctx context.Context, loadError error) {
 		r.isReleasingKeyIndex.Store(true)
 		r.env.NotifyChange()
 	default:
-		r.logger.Warn("releasing the key index for a load; writes are refused until it is rebuilt", "error", loadError)
+		r.logger.Warn("releasing the key index for a load; writes are refused for some seconds", "error", loadError)
+		r.keyIndexReleaseTime.Store(new(now))
 		r.shard.ReleaseKeyIndex()
 		r.nextKeyIndexChangeTime = now.Add(keyIndexReleaseTimeout)
 		r.isReleasingKeyIndex.Store(false)
 	}
+}
+
+// isReplacingKeyIndex reports whether writes should wait for the next key index. Other replicas can take its memory, so
+// that ends after keyIndexRefusalTime. Writes are then refused only while their scans make the replica lag.
+func (r *replica) isReplacingKeyIndex() bool {
+	releaseTime := r.keyIndexReleaseTime.Load()
+	return r.isReleasingKeyIndex.Load() ||
+		releaseTime != nil && r.shard.LacksKeyIndex() && time.Since(*releaseTime) < keyIndexRefusalTime
 }
 
 // finishLoad follows a successful LoadManifest. It returns an error, so that the load is repeated, if the key index is

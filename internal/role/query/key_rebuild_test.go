@@ -53,15 +53,18 @@ func TestLoadBelowTheRowLimitGetsTheMemoryOfTheKeyIndex(t *testing.T) {
 	}
 }
 
-func TestReplicaRefusesWritesWhileItLacksMemoryForItsKeyIndex(t *testing.T) {
+func TestReplicaThatKeepsLackingMemoryForItsKeyIndexRefusesWritesOnlyAtFirst(t *testing.T) {
 	runWithMemory(t, func(f *fixture, m *testMemory) {
 		const rowCount = 130
 		f.blockKeyIndexRebuild(m, rowCount, 0)
+		time.Sleep(keyIndexReleaseTimeout)
+		require.True(f.t, f.getReplica().shard.LacksKeyIndex())
+		require.True(f.t, f.getReplica().buildReport().GetLagging())
 		time.Sleep(time.Minute)
 		report := f.getReplica().buildReport()
 		require.Equal(f.t, report.GetPinnedRevision(), report.GetServingRevision())
 		require.Equal(f.t, errKeyIndexMissing.Error(), report.GetError())
-		require.True(f.t, report.GetLagging())
+		require.False(f.t, report.GetLagging())
 		f.requireRowCount(true, rowCount)
 
 		m.heapBytes.Store(0)
