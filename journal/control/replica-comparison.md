@@ -47,3 +47,4 @@ At one per second, that is 0.24% and 0.12% of a core, and only while the release
 
 - A build whose flush drops tombstones passed, and 35 of 70 deleted keys returned. Both replicas load the same wrong file.
 - After a halt, an upgrade to a corrected build halts at once, because the wrong canary still serves. That is left as it is: the difference is real, and the halt prints the rollback.
+- With 60 or 192 empty shards, a build with wrong counts passed in 3 of 4 runs, because each second drew one shard. A second now continues past up to 15 empty ones (`TestEmptyShardsDoNotDelayTheComparisonOfOneWithRows`), which costs up to 16 times the calls in such a cluster.

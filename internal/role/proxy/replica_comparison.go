@@ -31,6 +31,8 @@ const (
 	comparisonInterval = time.Second
 	comparisonTimeout  = 5 * time.Second
 	comparedRowCount   = 16
+	// maxEmptyPairCount bounds the comparisons of one interval, which continue while the shards are empty.
+	maxEmptyPairCount = 16
 	// minDifferenceCount consecutive comparisons must differ. Replicas load a repaired manifest at different times.
 	minDifferenceCount = 5
 	// comparisonFeatures are needed by both replicas. A release that changes a count or a returned value on purpose must
@@ -78,25 +80,33 @@ func (c *replicaComparer) clearSuspicion() {
 	c.difference.Store(nil)
 }
 
-// compareNextPair repeats the last comparison if that has differed, and otherwise selects a random pair.
+// compareNextPair repeats the last comparison if that has differed, and otherwise selects a random pair with rows.
 func (c *replicaComparer) compareNextPair(ctx context.Context) {
 	table := c.router.table.Load()
-	pairs, pair := table.listMixedPairs(), c.suspectedPair
-	if !slices.Contains(pairs, pair) {
-		if c.clearSuspicion(); len(pairs) == 0 {
+	pairs := table.listMixedPairs()
+	if slices.Contains(pairs, c.suspectedPair) {
+		c.recordComparison(ctx, table, c.suspectedPair)
+		return
+	}
+	c.clearSuspicion()
+	for _, index := range rand.Perm(len(pairs))[:min(len(pairs), maxEmptyPairCount)] {
+		if !c.recordComparison(ctx, table, pairs[index]) {
 			return
 		}
-		pair = pairs[rand.IntN(len(pairs))]
 	}
+}
+
+// recordComparison compares pair, and reports whether both replicas are empty.
+func (c *replicaComparer) recordComparison(ctx context.Context, table *routingTable, pair replicaPair) (isEmpty bool) {
 	collection := table.byID[pair.collectionID].collection
 	keys, difference, err := c.comparePair(ctx, pair, collection.GetCollection().GetSchema())
 	if err != nil {
 		c.logger.Debug("cannot compare two replicas", "addresses", pair.addresses, "error", err)
-		return
+		return false
 	}
 	if c.comparisonCount.Add(1); difference == "" {
 		c.clearSuspicion()
-		return
+		return keys.Len() == 0
 	}
 	difference = fmt.Sprintf(
 		"the replicas of shard %d of collection %q on %s and %s differ at the same log position: %s",
@@ -107,6 +117,7 @@ func (c *replicaComparer) compareNextPair(ctx context.Context) {
 	} else if c.differenceCount >= minDifferenceCount {
 		c.difference.Store(&difference)
 	}
+	return false
 }
 
 func (t *routingTable) listMixedPairs() (pairs []replicaPair) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -152,4 +153,17 @@ func TestReplicasOfOneReleaseOrWithoutPositionsGetNoComparison(t *testing.T) {
 		require.Zero(t, newTestComparer(t, canary, peer).repeatComparison(t, 1).GetReplicaComparisonCount())
 		require.Zero(t, canary.requestCount.Load()+peer.requestCount.Load())
 	}
+}
+
+func TestEmptyShardsDoNotDelayTheComparisonOfOneWithRows(t *testing.T) {
+	startPair := func(canaryRows, peerRows map[int64]float32) []*mockNode {
+		return []*mockNode{
+			&startComparedNode(t, feature.GetSupported(), "new", replicaState{values: canaryRows}).mockNode,
+			&startComparedNode(t, previousFeatures, "", replicaState{values: peerRows}).mockNode,
+		}
+	}
+	shards := slices.Repeat([][]*mockNode{startPair(nil, nil)}, maxEmptyPairCount-1)
+	r := newTestReader(t, Config{}, makeCollection(append(shards, startPair(nil, map[int64]float32{1: 1}))...))
+	c := &replicaComparer{router: r.router, logger: slog.New(slog.DiscardHandler)}
+	require.Contains(t, c.repeatComparison(t, minDifferenceCount).GetReplicaDifference(), "they count 0 and 1 rows")
 }
