@@ -13,18 +13,18 @@ That is too high for a first attempt, which it would keep from filtering.
 
 **Cost.** An oversized merge still fails once.
 
-## A write that is slower than its reservation (partly fixed)
+## A write that is slower than its reservation (tried, and reverted)
 
 **Symptom.** Other writes of its keys starved a delete by filter whose second read took over 2 s.
 
 **Cause.** Its [reservation](bug-316-starved-delete.md) ended first. Other writes already asked for twice their delay, up to 10 s. A delete did not, because its first read is a scan, and says nothing of the second.
 
-**Fix.** From its second conflict on, a delete asks for twice its last read, if that took under 10 s. Released owners already honour the request.
+**Attempt (b17aeb52).** From its second conflict on, a delete asked for twice its last read, if that took under 10 s. Released owners already honour the request.
 
-**Tests.** In `slow_reread_test.go`, reads of 3 s and 9 s are logged at their third attempt. Without the fix, they wait until the other writer has stopped. No cluster has run it.
+In a simulation, reads of 3 s and 9 s were then logged at their third attempt.
 
-**Cost.** The writes of those keys, and the collection's deletes by filter, wait for that read. If its proxy dies, they wait up to 10 s instead of 2 s.
+**Why it is reverted.** An independent tester (a model) ran three overlapping deletes whose reads took 5 s. Their reservations queued in series, so upserts through a healthy proxy missed a timeout of 10 s in 3 of 3 runs, and none without the change. With reads of 7 s, one waited 18 s. A refusal of the slow call is better than a timeout of the others.
 
-**Still open.** A write that needs over 10 s can starve. A client that slow at its PING is refused also without contention, since the proxy waits 10 s for it.
+**Still open.** A write whose read needs over 2 s, or whose PING over 10 s, can starve. A client that slow is refused also without contention, since the proxy waits 10 s for it.
 Renewing a reservation while its proxy lives was rejected: one slow client would block a key without bound, and a revocation, which waits for every reservation of its collection, fails after 15 s.
 `TestKnownBugWritesOfItsKeyStarveAVerySlowWrite` is an expected failure.

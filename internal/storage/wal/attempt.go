@@ -42,7 +42,7 @@ type attemptOptions struct {
 	isBlind bool
 	// startTime is Request.StartTime in Unix nanoseconds, or 0.
 	startTime uint64
-	// reservationTimeout, unless it is 0, replaces the default for a slow client or read.
+	// reservationTimeout, unless it is 0, replaces the default for a slow client.
 	reservationTimeout time.Duration
 }
 
@@ -76,10 +76,7 @@ func (r *Request) getAttemptOptions() attemptOptions {
 		return options
 	}
 	options.isBlind, options.startTime = !r.PrecedesRead(), uint64(r.StartTime.UnixNano())
-	// A first read can scan the collection. Only one after a conflict shows how long the next takes, and no
-	// reservation would outlast one of maxReservationTimeout.
-	canExtendTimeout := !r.DependsOnRead || r.nextToken != nil && r.tokenDelay < maxReservationTimeout
-	if timeout := 2 * r.tokenDelay; timeout > reservationTimeout && canExtendTimeout {
+	if timeout := 2 * r.tokenDelay; timeout > reservationTimeout && !r.DependsOnRead {
 		options.reservationTimeout = timeout
 	}
 	return options
