@@ -9,4 +9,4 @@
 **Cause, by reading.** A downgrade ends when each log's trim point is above its last new-format record and the trim has returned. The trim deletes the chunks that its listing shows, and a scan 30 s later deletes the others. `checkNoNewFiles` runs before that scan.
 Such chunks are below the trim point, so no reader counts them. The trim point at the time of the check was not recorded.
 
-**State.** Open, with no attempt and no test but the command above. Either the downgrade waits for that scan, or the checker ignores chunks below the trim point. The checker was not changed.
+**State.** Open, with no attempt. `TestKnownBugTrimReturnsBeforeItDeletesChunksThatAListingOmits` shows the trim's part. Either the downgrade waits for that scan, or the checker ignores chunks below the trim point. The checker was not changed.
