@@ -22,7 +22,9 @@ func TestKnownBugTrimReturnsBeforeItDeletesChunksThatAListingOmits(t *testing.T)
 		)
 		defer trimmer.Close()
 		require.NoError(c, trimmer.Trim(c.ctx, testLog, 5))
-		require.Equal(c, []string{"5"}, c.readValues())
+		trimPoint, err := c.catalog.ReadTrimPoint(c.ctx, testLog)
+		require.NoError(c, err)
+		require.EqualValues(c, 5, trimPoint)
 
 		var violation error
 		if _, _, err := c.store.Get(c.ctx, formatTestKey(4)); err == nil {
