@@ -3,10 +3,10 @@
 **Question.** `headline` may take at most 10% more CPU time than 0.6.0. [Two noisy pairs](cost-of-fixes-in-0.8.0.md) had 11% and 13% more in the conversion, twice the worst window, and a higher write p99. Does that hold for the release, and why?
 
 **Result.** The release took 3 to 14% more, and 8% on average. With [fewer packed probes](#packed-probes-alone), three undisturbed pairs took 3 to 5% more, and had 0.6.0's worst window. The higher write p99 holds, and was not fixed.
-None of the 22 runs had a failed search, a failed write or a violation.
+[The release 0.9.0](#the-release-090) took from 2% less to 7% more, and had a worse window in each pair. None of the 30 runs had a failed search, a failed write or a violation.
 
 All pairs alternated on a separate 32-core machine without AVX-512, with `--warmup 5s --baseline 20s --until finalized --tail 30s --recall-samples 600`. So they cover only the conversion's first 30 s.
-All but the first pair were profiled. CPU times are the servers' µs per search, and the whole run is the mean of the stages, weighted by their duration.
+All but the first pair and those of 0.9.0 were profiled. CPU times are the servers' µs per search, and the whole run is the mean of the stages, weighted by their duration.
 
 ## The release
 
@@ -65,6 +65,21 @@ Its hits are equal in both encodings. Smaller searches send the probes of 0.7.0 
 
 Five of these runs were disturbed, and their totals follow the stolen cores. Only the profiles show the gain: about 20 µs per search, or 1.3%, before the cost of the bytes.
 So the change explains only a part of the difference between the first two tables. The rest can be the machines.
+
+## The release 0.9.0
+
+| Seeds 940102 and 950101 to 950103 | 0.6.0 | 646be0b4 |
+| --- | --- | --- |
+| Stolen cores in the worst window | **5.9**, 0, 0, 0 | 0, 0, 0, 0 |
+| CPU time before the upgrade | 1,626, 1,265, 1,624, 1,279 | 1,448, 1,215, **1,941**, 1,221 |
+| In the restart | 1,809, 1,526, 1,785, 1,670 | 1,997, 1,574, 1,931, 1,664 |
+| In the conversion | 1,726, 1,365, 1,388, 1,423 | 1,806, 1,402, 1,370, 1,420 |
+| **The whole run** | 1,717, 1,359, 1,538, 1,421 | 0%, 0%, +7%, -2% |
+| Search p99 of the worst 10 s, ms | 263, 21, 52, 31 | **536**, 22, 81, 36 |
+| Write p99, ms | 450, 272, 401, 279 | 418, 341, 399, 360 |
+
+The median is 2.7% higher. Seed 940102 was chosen because it was the worst of 0.8.0, and it still has no undisturbed pair: this run of 0.9.0 took 16% more than the undisturbed one of 0.6.0 in the first table, on another machine.
+Its window of 536 ms had no stolen cores, and a slow echo, so the machine was probably saturated. The third pair's first stage took 20% more. Neither was profiled.
 
 ## What remains
 
