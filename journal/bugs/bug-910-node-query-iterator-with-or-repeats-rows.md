@@ -1,6 +1,6 @@
 # BUG-910: Node's query iterator repeats and omits rows under a filter with `or`
 
-**Finder.** An independent tester (a model) of the clients.
+**Finder.** A developer (a model), while listing the SDKs' defects (97445d14).
 
 **Cause.** Node 2.6.17 appends `and KEY > CURSOR` without parentheses, so the cursor restricts only the last alternative.
 

@@ -1,6 +1,6 @@
 # BUG-911: Go's and Node's query iterators follow a moved name
 
-**Finder.** An independent tester (a model) of the clients.
+**Finder.** A developer (a model), while listing the SDKs' defects (97445d14).
 
 **Cause.** Each page is a plain query by name, without the collection's ID. After an alias has moved, the next page is one of another collection.
 
