@@ -24,3 +24,4 @@ A call that can never fit is refused at once as invalid, as before.
 
 **Regression, never released.** An independent tester (a model) of the fix held the budget with two slow uploads, and repeated one query that could not fit. Each attempt waited for 1 s, so 71% of another client's upserts of 512 KiB were refused, against 6% in 0.8.0.
 After a wait has failed, no call now waits for 9 s (`TestRepeatedCallThatNeverFitsRarelyExcludesOtherCalls`). A burst whose admitted calls take over a second then makes progress less often.
+The tester's case then had 16 to 22% refused in four runs of 20 s, which is still more than in 0.8.0.

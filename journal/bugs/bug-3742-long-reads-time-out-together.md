@@ -10,9 +10,9 @@
 | --- | --- |
 | Run long reads strictly in order | Rejected: one read that will time out would take all later long ones with it. |
 | Take the cost of a timed-out read as the mean | Rejected by reading: one such read would get cheap scans refused, and the first burst would still fail. |
-| **A larger share for the earliest deadline** | Chosen |
+| **A larger share for the earliest deadline** | Built (8adbb096), and reverted |
 
-**Fix.** A read that has used a sixteenth of its timeout passes two of three turns to such a read with an earlier deadline. Nothing changes for shorter reads, or while a collection has one long read.
+**Attempt.** A read that has used a sixteenth of its timeout passes two of three turns to such a read with an earlier deadline. Nothing changes for shorter reads, or while a collection has one long read.
 
 **Result.** 5 searches succeeded in that run (one run each, at a load average near 100). The table has a simulation of 30 clients on one core, which is far from efficient for the longest reads.
 
@@ -20,6 +20,9 @@
 | --- | --- | --- | --- | --- | --- | --- |
 | Finished reads, in percent of the capacity | 22 | 30 | 45 | 62 | 78 | 100 |
 
-**Tests.** `internal/query/scheduler/long_task_test.go`.
-
 **Cost.** Beside an earlier read that times out on the same core, a read finishes if it needs a quarter of its timeout; before, it could need half. A read of over about 60% of its timeout still needs a core to itself.
+
+**Why it is reverted.** An independent tester (a model) ran a count of 3.3 s with a timeout of 8 s, while another client repeated it with one of 1 s. Each repeat had the earliest deadline again, so 6 of 6 counts failed, and none in 0.8.0.
+In the tester's bursts of 8 reads, 2, 2 and 2 finished, against 1, 4 and 0 without it. The order of arrival, instead of the deadline, was not tried.
+
+**Tests.** `TestKnownBugBurstOfLongScansTimesOutAsAWhole` is an expected failure. `TestLongScanFinishesBesideAnEarlierOneThatTimesOut` guards against the attempt's cost.

@@ -8,12 +8,6 @@ import (
 // suspendedTasksPerSlot bounds the preempted tasks of one class and collection, each of which holds memory and views.
 const suspendedTasksPerSlot = 4
 
-// A task is long once it has used 1/longTaskDivisor of its timeout. It then passes up to maxYieldedTurnCount turns in a row
-// to a long task with an earlier deadline.
-const longTaskDivisor, maxYieldedTurnCount = 16, 2
-
-func (t *Task) isLong() bool { return t.account.cost*longTaskDivisor > t.Deadline-t.arrivalTime }
-
 // fairQueue is the virtual time of start-time fair queueing: the next turn goes to the user with the least used time.
 type fairQueue struct{ virtualTime time.Duration }
 
@@ -95,7 +89,6 @@ func (c *collectionQueue) takeTask(maxSuspendedCount int) (task *Task) {
 	lane, _ := c.findNextLane(maxSuspendedCount)
 	c.fairQueue.startTurn(&c.laneTimes[lane])
 	if lane == suspendedLane {
-		c.yieldTurnOfLongTask()
 		task = c.suspended[0]
 		c.suspended = slices.Delete(c.suspended, 0, 1)
 		c.suspendedCounts[task.Class]--
@@ -104,26 +97,6 @@ func (c *collectionQueue) takeTask(maxSuspendedCount int) (task *Task) {
 	}
 	task.account.collection, task.account.lane, task.account.class = c, lane, task.Class
 	return task
-}
-
-// yieldTurnOfLongTask exchanges the first suspended task, if it is long, with the long one whose deadline is earliest.
-// With equal shares, long tasks would all time out although each alone would finish.
-func (c *collectionQueue) yieldTurnOfLongTask() {
-	first, earliest := c.suspended[0], 0
-	if !first.isLong() {
-		return
-	}
-	for index, task := range c.suspended {
-		if task.isLong() && task.Deadline < c.suspended[earliest].Deadline {
-			earliest = index
-		}
-	}
-	if earliest == 0 || first.yieldedTurnCount == maxYieldedTurnCount {
-		first.yieldedTurnCount = 0
-		return
-	}
-	first.yieldedTurnCount++
-	c.suspended[0], c.suspended[earliest] = c.suspended[earliest], first
 }
 
 func (c *collectionQueue) resetUsage() {

@@ -43,7 +43,6 @@ type Task struct {
 	// backlogAge is that of the task's queue when the task started.
 	arrivalTime, backlogAge time.Duration
 	suspendedTime           time.Duration
-	yieldedTurnCount        int
 	// account is charged for the task's processor time.
 	account account
 	// worker is nil until the task has started.
@@ -97,7 +96,7 @@ func (s *Scheduler) Submit(task *Task, now time.Duration) (isQueued bool) {
 	if collection.waiting[task.Class].isFull(max(task.Deadline-now, 0) / 2 * time.Duration(s.slotCount)) {
 		return false
 	}
-	task.worker, task.account, task.suspendedTime, task.yieldedTurnCount = nil, account{}, 0, 0
+	task.worker, task.account, task.suspendedTime = nil, account{}, 0
 	collection.addTask(task, now)
 	return true
 }
