@@ -193,3 +193,4 @@ named by its ID. An entry describes the code of its time; the [manual](../README
 - [What the fixes of 0.7.0 cost the main job](measurements/cost-of-fixes-in-0.7.0.md)
 - [What the fixes of 0.8.0 cost the main job](measurements/cost-of-fixes-in-0.8.0.md)
 - [What 0.8.0 and 0.9.0 cost the main job](measurements/cost-of-fixes-in-0.9.0.md)
+- [The last checks of 0.9.0](measurements/last-checks-of-0.9.0.md)
